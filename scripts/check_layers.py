@@ -16,7 +16,8 @@ ROOT = Path(__file__).resolve().parent.parent
 NAMESPACE_OF = {"case": "cases"}  # where the folder's name is a keyword
 LEADER = "cluster/leader"
 # From the bottom up. The last stands for the files that are in no folder.
-LEADER_LAYERS = "state machines data crews jobs rebuilds runs queue requests kept .".split()
+LEADER_LAYERS = (
+    "state machines data crews jobs rebuilds runs queue requests kept dispatch .".split())
 OPENING = re.compile(r"namespace ?([\w: ]*?) ?\{$")
 DEFINITION = re.compile(
     r"(?:struct|class|union|enum(?: class)?) (\w+)(?: final)?(?: :[^:].*| \{.*)$"

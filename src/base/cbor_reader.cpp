@@ -9,7 +9,7 @@ namespace {
 
 constexpr int kDeepestNesting = 64;
 
-enum Kind { natural = 0, negative = 1, bytes = 2, text = 3, array = 4, map = 5, tag = 6 };
+enum Kind { bytes = 2, text = 3, array = 4, map = 5, tag = 6 };
 
 struct Head {
   int kind;
@@ -31,12 +31,6 @@ Head take_head(ByteView& rest) {
   return {kind, number};
 }
 
-std::uint64_t take_length(ByteView& rest, Kind kind) {
-  const Head head = take_head(rest);
-  if (head.kind != kind) fail("a record is malformed");
-  return head.number;
-}
-
 Index skip_item(ByteView& rest, int depth) {
   constexpr Index kValueBytes = 32, kAllocationBytes = 64;
   const auto [kind, length] = take_head(rest);
@@ -53,17 +47,6 @@ Index skip_item(ByteView& rest, int depth) {
 
 }  // namespace
 
-std::uint64_t CborReader::enter_array() { return take_length(rest_, array); }
-std::uint64_t CborReader::enter_object() { return take_length(rest_, map); }
-
-std::string_view CborReader::read_text() { return text_of(take(rest_, take_length(rest_, text))); }
-
-Index CborReader::read_integer() {
-  const auto [kind, number] = take_head(rest_);
-  if (kind != natural && kind != negative) fail("a record is malformed");
-  return static_cast<Index>(kind == natural ? number : ~number);
-}
-
-Index CborReader::skip() { return skip_item(rest_, 0); }
+Index walk_cbor(ByteView record) { return skip_item(record, 0); }
 
 }  // namespace millrace::inline base

@@ -4,11 +4,11 @@
 
 namespace millrace::inline base {
 
-Index memory_to_parse_cbor(ByteView bytes) { return CborReader(bytes).skip(); }
+Index memory_to_parse_cbor(ByteView bytes) { return walk_cbor(bytes); }
 
 // The library's reader recurses without limit, and trusts stated lengths.
 Json parse_cbor(ByteView bytes) {
-  CborReader(bytes).skip();
+  walk_cbor(bytes);
   return Json::from_cbor(bytes.begin(), bytes.end());
 }
 

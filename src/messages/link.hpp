@@ -46,7 +46,8 @@ class Network {
   // Returns at once. Frames may be sent straight away; a failure to connect goes to on_close.
   std::shared_ptr<Link> connect(const Address& address, Seconds timeout);
   // A link over one end of a socket pair shared with a parent or child, so without a handshake.
-  std::shared_ptr<Link> adopt(Descriptor socket);
+  // Or over a connection whose handshake has ended elsewhere, in that session.
+  std::shared_ptr<Link> adopt(Descriptor socket, std::optional<TlsSession> tls = {});
 
  private:
   struct State;

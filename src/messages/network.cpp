@@ -305,11 +305,12 @@ std::shared_ptr<Link> Network::connect(const Address& address, Seconds timeout) 
   });
 }
 
-std::shared_ptr<Link> Network::adopt(Descriptor socket) {
+std::shared_ptr<Link> Network::adopt(Descriptor socket, std::optional<TlsSession> tls) {
   Socket adopted(*state_->switchboard.context(), asio::ip::tcp::v4(), socket.release());
-  return state_->open([adopted = std::move(adopted)](const auto& link) mutable {
-    link->attach(std::move(adopted));
-  });
+  return state_->open(
+      [adopted = std::move(adopted), tls = std::move(tls)](const auto& link) mutable {
+        link->attach(std::move(adopted), std::move(tls));
+      });
 }
 
 }  // namespace millrace::inline messages

@@ -49,13 +49,18 @@ struct SharedPort::State {
   Switchboard switchboard;
 };
 
-SharedPort::SharedPort(Descriptor listener, ClusterKey key)
+SharedPort::SharedPort(Descriptor listener, ClusterKey key, OnSecured on_secured)
     : state_(std::make_unique<State>(std::move(key))) {
   require_cipher();
-  asio::post(*state_->switchboard.context(), [state = state_.get(),
-                                              listener = std::move(listener)]() mutable {
-    state->switchboard.answer(std::move(listener), std::bind_front(&State::answer, state));
-  });
+  const auto hand_over = [on_secured = std::move(on_secured)](
+                             Socket socket, std::optional<TlsSession> tls, const std::string&) {
+    if (on_secured) on_secured(Descriptor(socket.release()), std::move(*tls));
+  };
+  asio::post(*state_->switchboard.context(),
+             [state = state_.get(), listener = std::move(listener), hand_over]() mutable {
+               state->switchboard.answer(std::move(listener),
+                                         std::bind_front(&State::answer, state), hand_over);
+             });
 }
 
 SharedPort::~SharedPort() = default;

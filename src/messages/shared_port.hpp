@@ -3,13 +3,14 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <utility>
 
 #include "base/file.hpp"
 #include "base/numbers.hpp"
-#include "messages/handshake.hpp"
+#include "messages/tls.hpp"
 
 namespace millrace::inline messages {
 
@@ -18,7 +19,10 @@ inline constexpr std::size_t kCalledRank = 3;
 
 class SharedPort {
  public:
-  SharedPort(Descriptor listener, ClusterKey key);
+  using OnSecured = std::function<void(Descriptor socket, TlsSession session)>;
+
+  // A caller that speaks TLS wants the worker itself. `on_secured` runs on the port's own thread.
+  SharedPort(Descriptor listener, ClusterKey key, OnSecured on_secured = {});
   ~SharedPort();
 
   // Calls for `rank` go into `passage`, for as long as that lives. Any other caller is hung up on,

@@ -15,6 +15,7 @@ using asio::ip::tcp;
 constexpr Seconds kCallersPatience{15};
 // After running out of descriptors, say.
 constexpr Seconds kAcceptAgainAfter{0.1};
+constexpr std::uint8_t kFirstByteOfTls = 0x16;
 
 std::string failure_to_reach(const Address& address, const std::string& error) {
   return error.empty() ? "" : fmt::format("cannot connect to {}: {}", address.text(), error);
@@ -77,7 +78,17 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
     }
   }
 
+  // The caller's first byte then says which it speaks.
+  void take_tls_too(const ClusterKey& key) { key_for_tls_ = &key; }
+
   void begin() {
+    if (const ClusterKey* const key = std::exchange(key_for_tls_, nullptr))
+      return socket_.async_receive(asio::buffer(arrived_, 1), Socket::message_peek,
+                                   then([this, key](std::size_t) {
+                                     if (arrived_[0] == kFirstByteOfTls)
+                                       exchange_ = TlsSession::answerer(*key);
+                                     begin();
+                                   }));
     tune_connection(socket_.native_handle());
     std::holds_alternative<TlsSession>(exchange_) ? greet_with_tls() : speak();
   }
@@ -168,6 +179,7 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
   asio::steady_timer deadline_;
   Exchange exchange_;
   std::array<std::uint8_t, 1024> arrived_{};
+  const ClusterKey* key_for_tls_ = nullptr;
   Done done_;
   Greetings* list_ = nullptr;  // null once it has ended
   Greetings::iterator entry_;
@@ -216,13 +228,19 @@ void Switchboard::call_with_tls(const Address& address, Seconds timeout, OnSecur
   greeting->connect(address, context_);
 }
 
-void Switchboard::answer(Descriptor listener, const OnAnswered& on_answered) {
-  const auto done = [on_answered](Socket socket, Greeting::Exchange ended,
-                                  const std::string& refusal) {
-    if (refusal.empty()) on_answered(std::move(socket), std::get<Handshake>(ended).agreement());
+void Switchboard::answer(Descriptor listener, const OnAnswered& on_answered,
+                         const OnSecured& on_secured) {
+  const auto done = [on_answered, on_secured](Socket socket, Greeting::Exchange ended,
+                                              const std::string& refusal) {
+    if (!refusal.empty()) return;
+    if (auto* const tls = std::get_if<TlsSession>(&ended))
+      return on_secured(std::move(socket), std::move(*tls), "");
+    on_answered(std::move(socket), std::get<Handshake>(ended).agreement());
   };
-  listen(std::move(listener), [this, done](Socket socket) {
-    return std::make_shared<Greeting>(std::move(socket), Handshake::answerer(key_), done);
+  listen(std::move(listener), [this, done, takes_tls = on_secured != nullptr](Socket socket) {
+    auto greeting = std::make_shared<Greeting>(std::move(socket), Handshake::answerer(key_), done);
+    if (takes_tls) greeting->take_tls_too(key_);
+    return greeting;
   });
 }
 

@@ -43,8 +43,9 @@ class Switchboard {
   // It waits for as long as the connection stays open.
   void call(const Address& address, const Purpose& purpose, OnCalled done);
   void call_with_tls(const Address& address, Seconds timeout, OnSecured done);
-  // Callers that are refused are not reported.
-  void answer(Descriptor listener, const OnAnswered& on_answered);
+  // Callers that are refused are not reported. With `on_secured`, one that speaks TLS is answered
+  // too.
+  void answer(Descriptor listener, const OnAnswered& on_answered, const OnSecured& on_secured = {});
   void answer_with_tls(Descriptor listener, const OnSecured& on_secured);
 
   // Ends all calls silently, runs `cancel_io` on the thread, and waits for the thread to finish.

@@ -79,26 +79,27 @@ std::optional<DatasetId> DatasetId::parse(std::string_view text) {
   return std::nullopt;
 }
 
+bool ShardRecord::is_needed_for(const std::vector<Box>& cells, Range heights) const {
+  return std::ranges::any_of(pieces, [&](const Piece& piece) {
+    if (piece.is_statistic()) return !piece.box.y.intersect(heights).empty();
+    // A shard's fields all have the same box.
+    const Box& block = pieces.front().box;
+    if (piece.is_average())
+      return std::ranges::any_of(cells, [&](const Box& box) {
+        return (piece.array.ends_with("_z") || !block.x.intersect(box.x).empty()) &&
+               (piece.array.ends_with("_x") || !block.z.intersect(box.z).empty());
+      });
+    const bool is_field = piece.box == block;
+    return std::ranges::any_of(cells, [&](const Box& box) {
+      return is_field ? !piece.box.intersect(box).empty() : !piece.box.y.intersect(box.y).empty();
+    });
+  });
+}
+
 Manifest Manifest::part_for(const std::vector<Box>& cells, Range heights) const {
   Manifest part{id, header, {}};
-  for (const ShardRecord& shard : shards) {
-    const auto is_needed = [&](const Piece& piece) {
-      if (piece.array.starts_with("statistics_")) return !piece.box.y.intersect(heights).empty();
-      // A shard's fields all have the same box.
-      const Box& block = shard.pieces.front().box;
-      if (piece.array.starts_with("average_"))
-        return std::ranges::any_of(cells, [&](const Box& box) {
-          return (piece.array.ends_with("_z") || !block.x.intersect(box.x).empty()) &&
-                 (piece.array.ends_with("_x") || !block.z.intersect(box.z).empty());
-        });
-      const bool is_field = piece.box == block;
-      return std::ranges::any_of(cells, [&](const Box& box) {
-        return is_field ? !piece.box.intersect(box).empty() : !piece.box.y.intersect(box.y).empty();
-      });
-    };
-    if (std::any_of(shard.pieces.begin(), shard.pieces.end(), is_needed))
-      part.shards.push_back(shard);
-  }
+  for (const ShardRecord& shard : shards)
+    if (shard.is_needed_for(cells, heights)) part.shards.push_back(shard);
   return part;
 }
 

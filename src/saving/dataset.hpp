@@ -61,6 +61,8 @@ struct Piece {
   static Piece of(const NamedArray& array) {
     return {array.name, array.view.box(), array.view.form()};
   }
+  bool is_statistic() const { return array.starts_with("statistics_"); }
+  bool is_average() const { return array.starts_with("average_"); }
   Index profile_bytes() const {
     return form.has_profile && !box.empty() ? box.y.size() * Index{sizeof(double)} : 0;
   }
@@ -75,6 +77,11 @@ struct ShardRecord {
   Index bytes = 0;
   std::uint64_t checksum = 0;
   Placement placement;
+
+  // Whether its fields overlap one of `cells`, or it has statistics at `heights`, or an average
+  // that overlaps `cells` along the axes that end its name, or any other array at the heights of
+  // `cells`.
+  bool is_needed_for(const std::vector<Box>& cells, Range heights) const;
   bool operator==(const ShardRecord&) const = default;
 };
 
@@ -89,9 +96,7 @@ struct Manifest {
   DatasetHeader header;
   std::vector<ShardRecord> shards;
 
-  // With only the shards that a rank needs: those whose fields overlap one of `cells`, those with
-  // statistics at `heights`, those with an average that overlaps `cells` along the axes that end
-  // its name, and those with any other array at the heights of `cells`.
+  // With only the shards that are needed for those.
   Manifest part_for(const std::vector<Box>& cells, Range heights = {}) const;
   // The oldest that can hold it: 1 has only whole doubles.
   Index format() const;

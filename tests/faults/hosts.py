@@ -6,6 +6,7 @@ cut off and filled up, and nothing outlives the run. Otherwise the nodes have lo
 
 import contextlib
 import glob
+import json
 import os
 import random
 import shutil
@@ -117,6 +118,9 @@ class Hosts:
             "--coordinators", ",".join(node.address for node in self.coordinators),
             "--racks", ",".join(node.rack for node in self.coordinators),
         )
+        # So few workers then relay for each other, as thousands do.
+        settings = self.cluster / "cluster.json"
+        settings.write_text(json.dumps(json.loads(settings.read_text()) | {"branches": 2}))
 
     def _build_machines(self, slow_links: bool) -> None:
         network = Network()

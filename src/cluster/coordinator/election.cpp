@@ -133,7 +133,7 @@ void Election::on_damaged_head() {
 }
 
 void Election::claim(const std::optional<Head>& head, leader::Records records,
-                     const Leadership::SendOrders& send_orders) {
+                     const Leadership::SendBulletin& send_bulletin) {
   const double now = monotonic_seconds();
   has_claimed_ = true;
   const std::optional<Head> claimed = claim_head(etcd_, head, site_.own.name, slowness_);
@@ -143,13 +143,13 @@ void Election::claim(const std::optional<Head>& head, leader::Records records,
   peers_.set(&Greeting::loading, true);
   peers_.set(&Greeting::leading, true);
   auto begun =
-      std::make_shared<Leadership>(site_, etcd_, files_, peers_, *claimed, records, send_orders);
+      std::make_shared<Leadership>(site_, etcd_, files_, peers_, *claimed, records, send_bulletin);
   begun->set_slowness(slowness_);
   const std::lock_guard lock(mutex_);
   leadership_ = std::move(begun);
 }
 
-void Election::poll(const Leadership::SendOrders& send_orders) {
+void Election::poll(const Leadership::SendBulletin& send_bulletin) {
   if (leadership_ && leadership_->is_over()) step_down();
   slowness_ = peers_.slowness();
   if (leadership_) leadership_->set_slowness(slowness_);
@@ -174,7 +174,7 @@ void Election::poll(const Leadership::SendOrders& send_orders) {
     peers_.set(&Greeting::ready, true);
     peers_.set(&Greeting::has_damaged_head, false);
 
-    if (claims) return claim(head, records, send_orders);
+    if (claims) return claim(head, records, send_bulletin);
     if (!leadership_) return;
     if (head.value_or(Head{}).term != leadership_->term()) return step_down();
     peers_.set(&Greeting::loading, !serving);

@@ -17,7 +17,7 @@ class Election {
       : site_(site), etcd_(etcd), peers_(peers), files_(files), member_(member) {}
 
   // For one thread, several times a second. Throws BadInput if the store is of a newer format.
-  void poll(const Leadership::SendOrders& send_orders);
+  void poll(const Leadership::SendBulletin& send_bulletin);
   // Ends any term, and waits for its threads.
   void resign();
 
@@ -30,7 +30,7 @@ class Election {
 
  private:
   void claim(const std::optional<Head>& head, leader::Records records,
-             const Leadership::SendOrders& send_orders);
+             const Leadership::SendBulletin& send_bulletin);
   void step_down();
   void on_damaged_head();
   bool lags_behind(const Head& head) const;

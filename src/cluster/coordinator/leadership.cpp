@@ -19,11 +19,11 @@ constexpr Seconds kLoneCommitPatience(40);
 }  // namespace
 
 Leadership::Leadership(const Site& site, EtcdClient& etcd, FileStore& files, const Peers& peers,
-                       const Head& claimed, leader::Records records, SendOrders send_orders)
+                       const Head& claimed, leader::Records records, SendBulletin send_bulletin)
     : site_(site),
       peers_(peers),
       records_(records),
-      send_orders_(std::move(send_orders)),
+      send_bulletin_(std::move(send_bulletin)),
       term_(etcd, claimed, site.alone() ? kLoneCommitPatience : kCommitPatience, !site.alone()),
       store_(site, etcd, files, term_),
       decider_("deciding", [this] { return guarded(&Leadership::decide); }),
@@ -71,7 +71,8 @@ void Leadership::load() {
   const StoredState stored = store_.load();
   const std::lock_guard lock(mutex_);
   const double now = monotonic_seconds();
-  leader_.emplace(term(), stored, site_.settings.machine, now, unix_seconds() - now, records_);
+  leader_.emplace(term(), stored, site_.settings.machine, now, unix_seconds() - now, records_,
+                  site_.settings.branches);
   if (records_ != leader::Records::current && !site_.job_to_pause.empty())
     leader_->on_request(now, ++last_request_,
                         {.administrator = true,
@@ -106,7 +107,7 @@ Seconds Leadership::decide() {
     batch_ = std::move(output.batch);
     committer_.wake();
   }
-  for (auto& [worker, orders] : output.orders) send_orders_(worker, std::move(orders));
+  for (auto& [worker, bulletin] : output.bulletins) send_bulletin_(worker, std::move(bulletin));
   // However busy the workers keep it, heartbeats and views get the lock half of the time.
   std::this_thread::sleep_for(Seconds(std::min(held, kTickSeconds)));
   return Seconds(std::min(ticked_ + gap - monotonic_seconds(), kTickSeconds));
@@ -143,9 +144,9 @@ Seconds Leadership::commit() {
   return Seconds(kTickSeconds);
 }
 
-bool Leadership::on_heartbeat(Heartbeat heartbeat) {
+bool Leadership::on_summary(const Summary& summary) {
   const std::lock_guard lock(mutex_);
-  const bool suffices = leader_->on_heartbeat(monotonic_seconds(), std::move(heartbeat));
+  const bool suffices = leader_->on_summary(monotonic_seconds(), summary);
   decider_.wake();
   return suffices;
 }

@@ -15,11 +15,11 @@ using leader::DatasetAccess, leader::Leader, leader::Namesake, leader::Reply, le
 // Thread-safe. After any failure it is over, and a new term starts again from the store.
 class Leadership {
  public:
-  using SendOrders = std::function<void(const NodeName&, Orders)>;
+  using SendBulletin = std::function<void(const NodeName&, Bulletin)>;
 
   // Returns at once, and loads the stored state in the background.
   Leadership(const Site& site, EtcdClient& etcd, FileStore& files, const Peers& peers,
-             const Head& claimed, leader::Records records, SendOrders send_orders);
+             const Head& claimed, leader::Records records, SendBulletin send_bulletin);
   ~Leadership();
 
   Index term() const { return term_.number(); }
@@ -36,7 +36,7 @@ class Leadership {
   // Ends the term and waits for its threads.
   void stop();
 
-  bool on_heartbeat(Heartbeat heartbeat);  // as Leader's
+  bool on_summary(const Summary& summary);  // as Leader's
   void on_crash(const NodeName& worker);
 
   // Throws Unavailable if the term ends first; the request may then have taken effect.
@@ -79,7 +79,7 @@ class Leadership {
   const Site& site_;
   const Peers& peers_;
   leader::Records records_;
-  SendOrders send_orders_;
+  SendBulletin send_bulletin_;
   Term term_;
   RecordStore store_;
   std::mutex store_mutex_;             // for changes

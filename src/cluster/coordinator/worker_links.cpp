@@ -2,9 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
-#include "cluster/protocol/heartbeat_reader.hpp"
+#include "cluster/protocol/flat.hpp"
+#include "cluster/protocol/hello.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -33,12 +32,12 @@ CoordinatorReply reply_to_newcomer(const NodeName& name, const Namesake& holder,
 struct WorkerLinks::Line {
   std::shared_ptr<Link> link;
   double opened_at = monotonic_seconds();
+  bool is_welcome = false;  // its hello named this protocol
   // From its first heartbeat.
   std::optional<Index> term;
   NodeName worker;
   Address storage;
   bool replaced = false;  // by a newer link from the same worker
-  std::set<std::tuple<AttemptId, std::optional<Rank>, Index>> assigned;  // and Duty::joined
   Index counted_in = -1;
   bool has_testified = false;
 };
@@ -67,6 +66,14 @@ WorkerLinks::~WorkerLinks() {
 }
 
 void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame) {
+  if (!line->is_welcome) {
+    HelloAnswer answer = answer_hello(frame);
+    line->is_welcome = answer.is_welcome;
+    return line->link->send(std::move(answer.frame));
+  }
+  const auto summary = unflatten<Summary>(frame);
+  const Report* const own = summary.own_report();
+  heard_now_ += std::ssize(summary.reports) - Index{own != nullptr};
   if (const Index period = period_; std::exchange(line->counted_in, period) != period) ++heard_now_;
   const auto leadership = election_.leadership();
   // A line that has had no orders has carried only searches, which state everything. Keeping it
@@ -78,29 +85,29 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
   if (line->term && *line->term != term_of(leadership)) return line->link->close();
   if (!leadership) {
     line->term = 0;
-    if (!line->has_testified) {  // a new worker has nothing to tell at first
-      const auto search = decode_heartbeat(frame);
+    if (own != nullptr && !line->has_testified) {  // a new worker has nothing to tell at first
+      const auto search = unflatten<Heartbeat>(own->body);
       const DiskAges ages = search.testimony.value_or(Testimony{}).ages;
       peers_.hear_worker(search.info.name, ages);
       line->has_testified = !ages.empty();
     }
-    return line->link->send(encode(CoordinatorReply{.backlog = leaders_backlog_}));
+    return line->link->send(flatten(CoordinatorReply{.backlog = leaders_backlog_}));
   }
 
-  auto heartbeat = decode_heartbeat(frame);
   if (!line->term) {
-    const WorkerInfo& info = heartbeat.info;
+    if (own == nullptr) return line->link->close();
+    const WorkerInfo info = unflatten<Heartbeat>(own->body).info;
     const auto namesake = [&] {
       return leadership->view([&](const Leader& leader) { return leader.namesake(info); });
     };
     // It may be the one that knows of newer records, so it is heard before it is turned away.
-    if (namesake()) leadership->on_heartbeat(heartbeat);
+    if (namesake()) leadership->on_summary(summary);
     if (const auto holder = namesake())
       return line->link->send(
-          encode(reply_to_newcomer(info.name, *holder, monotonic_seconds() - line->opened_at)));
+          flatten(reply_to_newcomer(info.name, *holder, monotonic_seconds() - line->opened_at)));
     line->term = leadership->term();
-    line->worker = heartbeat.info.name;
-    line->storage = heartbeat.info.storage;
+    line->worker = info.name;
+    line->storage = info.storage;
     const std::lock_guard lock(mutex_);
     if (closing_) return;
     if (const auto older = std::exchange(lines_[line->worker], line)) {
@@ -109,8 +116,8 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
     }
   }
   // An answer without orders tells the worker that its inventory was not kept.
-  if (!line->replaced && !leadership->on_heartbeat(std::move(heartbeat)))
-    line->link->send(encode(CoordinatorReply{.backlog = leaders_backlog_}));
+  if (!line->replaced && !leadership->on_summary(summary))
+    line->link->send(flatten(CoordinatorReply{.backlog = leaders_backlog_}));
 }
 
 // A worker also closes its link when it has heard nothing for a while, so a closed link alone does
@@ -156,34 +163,31 @@ void WorkerLinks::on_stopped(const NodeName& worker, Index term) {
   leadership->on_crash(worker);
 }
 
-void WorkerLinks::send(const NodeName& worker, Orders orders) {
+void WorkerLinks::send(const NodeName& worker, Bulletin bulletin) {
+  heartbeat_seconds_ = bulletin.common.heartbeat_seconds;
   const auto leadership = election_.leadership();
   std::unique_lock lock(mutex_);
   const auto found = lines_.find(worker);
-  if (found == lines_.end() || found->second->term != orders.term) return;
+  if (found == lines_.end() || found->second->term != bulletin.common.term) return;
   // Without orders a worker tries every coordinator, this one included, and so finds any successor.
   if (!leadership || leadership->is_in_doubt())
-    return found->second->link->send(encode(CoordinatorReply{.backlog = leaders_backlog_}));
-  // The leader repeats an assignment until the worker reports it. It is large and a link loses
-  // nothing, so repeats would only slow the start of a large job, and thereby cause more.
-  Line& line = *found->second;
-  const auto assigned = std::exchange(line.assigned, {});
-  for (Duty& duty : orders.duties) {
-    const std::tuple key(duty.id, duty.rank, duty.joined);
-    if (assigned.contains(key) || duty.assignment) line.assigned.insert(key);
-    if (assigned.contains(key)) duty.assignment.reset();
-  }
-  const std::shared_ptr<Link> link = line.link;
+    return found->second->link->send(flatten(CoordinatorReply{.backlog = leaders_backlog_}));
+  const std::shared_ptr<Link> link = found->second->link;
   lock.unlock();
   if (link->backlog() > kLargestBacklog) return link->close();
-  link->send(encode(CoordinatorReply{
-      .orders = std::move(orders), .ages = peers_.ages(), .backlog = leaders_backlog_}));
+  bulletin.common.ages = peers_.ages();
+  bulletin.common.backlog = leaders_backlog_;
+  link->send(
+      flatten(CoordinatorReply{.bulletin = std::move(bulletin), .backlog = leaders_backlog_}));
 }
 
 void WorkerLinks::poll() {
   const auto period = static_cast<Index>(monotonic_seconds() / kCountingSeconds);
-  if (period_.exchange(period) != period) heard_before_ = heard_now_.exchange(0);
   const auto leadership = election_.leadership();
+  // Each that a leader hears stands for all those whose turn has not come.
+  const double weight = leadership ? heartbeat_seconds_ / kHeartbeatSeconds : 1;
+  if (period_.exchange(period) != period)
+    heard_before_ = std::lround(weight * static_cast<double>(heard_now_.exchange(0)));
   backlog_.measure();
   if (leadership) leadership->set_backlog(backlog());
   double longest = leadership ? backlog() : 0;

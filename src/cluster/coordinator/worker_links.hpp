@@ -1,4 +1,4 @@
-// The workers' connections: heartbeats in, orders out.
+// The workers' connections: summaries in, bulletins out.
 #pragma once
 
 #include "cluster/coordinator/backlog_gauge.hpp"
@@ -14,10 +14,10 @@ class WorkerLinks {
   WorkerLinks(Descriptor listener, const Site& site, const Election& election, Peers& peers);
   ~WorkerLinks();
 
-  void send(const NodeName& worker, Orders orders);
+  void send(const NodeName& worker, Bulletin bulletin);
   // Several times a second. Closes the links of a term that has ended, and finished probes.
   void poll();
-  // How many links brought a heartbeat lately.
+  // About how many workers it has heard lately, directly or by relays.
   Index heard() const { return heard_before_; }
   // How long one waits to be read, in seconds.
   double backlog() const { return backlog_.seconds(); }
@@ -48,6 +48,7 @@ class WorkerLinks {
   std::atomic<Index> period_ = 0;
   std::atomic<Index> heard_now_ = 0;
   Index heard_before_ = 0;
+  std::atomic<double> heartbeat_seconds_ = kHeartbeatSeconds;  // as it last asked, if it leads
   SecondOpinion second_opinion_;
   std::atomic<double> leaders_backlog_ = 0;
   BacklogGauge backlog_;

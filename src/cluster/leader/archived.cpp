@@ -23,8 +23,7 @@ bool ArchivedSince::was_deleted(const DatasetId& id, const DatasetRecord& record
          });
 }
 
-void ArchivedSince::note_call(Cluster& cluster, const Heartbeat& heartbeat) {
-  const WorkerInfo& info = heartbeat.info;
+void ArchivedSince::note_presence(const Cluster& cluster, const WorkerInfo& info) {
   if (const auto entry = heard_.find({info.name, info.disk_id}); entry != heard_.end()) {
     entry->second.date = cluster.date;
     if (entry->second.boot_id != info.boot_id) {
@@ -32,6 +31,10 @@ void ArchivedSince::note_call(Cluster& cluster, const Heartbeat& heartbeat) {
       heard_.erase(entry);
     }
   }
+}
+
+void ArchivedSince::note_call(Cluster& cluster, const Heartbeat& heartbeat) {
+  note_presence(cluster, heartbeat.info);
   if (heartbeat.inventory) check_stored_words(cluster, heartbeat);
 }
 

@@ -17,6 +17,8 @@ class ArchivedSince {
  public:
   // Of every heartbeat, before `hear`.
   void note_call(Cluster& cluster, const Heartbeat& heartbeat);
+  // For every lease.
+  void note_presence(const Cluster& cluster, const WorkerInfo& info);
   // Of a worker that has obeyed records that the cluster lacks.
   void hear(const Cluster& cluster, const Heartbeat& heartbeat);
   // While the loss of those records stands accepted, which began that era.

@@ -8,6 +8,7 @@
 #include "cluster/leader/data/room.hpp"
 #include "cluster/leader/data/save_places.hpp"
 #include "cluster/leader/data/strays.hpp"
+#include "cluster/leader/dispatch/dispatcher.hpp"
 #include "cluster/leader/jobs/announcements.hpp"
 #include "cluster/leader/kept/errands.hpp"
 #include "cluster/leader/machines/breakdown.hpp"
@@ -15,7 +16,6 @@
 #include "cluster/leader/machines/drain_causes.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/speeds.hpp"
-#include "cluster/leader/orders.hpp"
 #include "cluster/leader/queue/schedule.hpp"
 #include "cluster/leader/queue/usage.hpp"
 #include "cluster/leader/rebuilds/rebuild.hpp"
@@ -29,6 +29,7 @@
 #include "cluster/leader/runs/saves.hpp"
 #include "cluster/leader/runs/takeover.hpp"
 #include "cluster/leader/store.hpp"
+#include "cluster/protocol/flat.hpp"
 
 namespace millrace::leader {
 
@@ -40,8 +41,6 @@ constexpr double kLeastClockJumpSeconds = 0.5;
 constexpr double kRoundSeconds = 1;
 constexpr double kScheduleGapSeconds = 50e-6;  // for each worker and job
 constexpr double kLedgerSeconds = 2;
-// In one output. Each takes time in proportion to its job, and nobody else is served meanwhile.
-constexpr Index kMostAssignments = 500;
 
 void take_report(Cluster& cluster, const Worker& worker, const AttemptReport& report) {
   Job* const job = job_of(cluster, worker);
@@ -65,21 +64,51 @@ void take_report(Cluster& cluster, const Worker& worker, const AttemptReport& re
   if (job->run) check_takeover_of(cluster, *job, report.status);
 }
 
+void note_use(Cluster& cluster, Worker& worker) {
+  const bool idle =
+      !worker.claim && !worker.running && !worker.is_outdated() && !is_in_takeover(cluster, worker);
+  if (idle && !worker.idle) cluster.reschedule = true;
+  worker.idle = idle;
+  if (worker.claim || is_in_takeover(cluster, worker)) worker.in_use_at = cluster.now;
+}
+
+// All else is as in the worker's last heartbeat.
+void take_lease(Cluster& cluster, Worker& worker, const Lease& lease) {
+  worker.heard_at = cluster.now;
+  take_disk_report(cluster, worker,
+                   {.free_disk_bytes = lease.free_disk_bytes,
+                    .stored_disk_bytes = lease.stored_disk_bytes,
+                    .is_unwritable = worker.is_unwritable,
+                    .is_hung = worker.is_hung});
+  note_use(cluster, worker);
+  Job* const job = job_of(cluster, worker);
+  if (job == nullptr || worker.running != worker.claim->id) return;
+  for (const RankFigures& figures : lease.ranks) {
+    if (!worker.claim->ranks.contains(figures.rank)) continue;
+    SolverStatus& status = job->run->statuses[figures.rank.value];
+    note_step(cluster, *job->run, status, figures.step);
+    figures.apply_to(status);
+  }
+}
+
 }  // namespace
 
 struct Leader::State {
+  enum class Hearing { answered, ignored, lacks_inventory };
   struct PendingReply {
     Index request_id;
     Index touches;  // that must be durable first
     Answer answer;
   };
 
+  explicit State(Index branches) : dispatcher(cluster, branches) {}
+
   Cluster cluster;
+  Dispatcher dispatcher;
   Timeline timeline{cluster};
   BatchWriter writer{cluster, timeline};
   Repairer repairer{cluster};
   std::deque<PendingReply> replies;
-  std::vector<std::pair<NodeName, Orders>> recalls;
   double unix_offset = 0;
   double stretch = 1;
   double called_at = 0;
@@ -87,6 +116,10 @@ struct Leader::State {
   double round_at = 0;
   double schedule_at = 0;
   double ledger_at = 0;
+
+  void take_heartbeat(Heartbeat heartbeat);
+  Hearing hear_directly(const Report& report);
+  void hear_by_relay(const Report& report);
 
   void advance(double now) {
     if (now <= called_at) return;
@@ -155,8 +188,8 @@ struct Leader::State {
 };
 
 Leader::Leader(Index term, const StoredState& stored, const MachineFigures& machine, double now,
-               double unix_offset, Records records)
-    : state_(std::make_unique<State>()) {
+               double unix_offset, Records records, Index branches)
+    : state_(std::make_unique<State>(branches)) {
   Cluster& cluster = state_->cluster;
   cluster.term = term;
   cluster.machine = machine;
@@ -171,22 +204,8 @@ Leader::Leader(Index term, const StoredState& stored, const MachineFigures& mach
 
 Leader::~Leader() = default;
 
-bool Leader::on_heartbeat(double now, Heartbeat heartbeat) {
-  state_->advance(now);
-  Cluster& cluster = state_->cluster;
+void Leader::State::take_heartbeat(Heartbeat heartbeat) {
   const WorkerInfo& info = heartbeat.info;
-  const Timeline::Standing standing = state_->timeline.hear(heartbeat);
-  if (namesake_of(cluster, info) != nullptr) return true;
-  if (standing == Timeline::Standing::abandoned) {
-    if (auto orders = state_->timeline.recall(heartbeat)) {
-      excuse_missing(cluster, info.name, *heartbeat.inventory);
-      state_->recalls.emplace_back(info.name, std::move(*orders));
-    }
-    return heartbeat.inventory || state_->timeline.is_behind();
-  }
-  if (state_->timeline.is_behind() || heartbeat.term > cluster.term || info.name.empty())
-    return true;
-
   if (Worker* const known = find(cluster.workers, info.name)) {
     const WorkerInfo& before = known->info();
     const bool has_new_disk = !before.disk_id.empty() && before.disk_id != info.disk_id;
@@ -198,7 +217,7 @@ bool Leader::on_heartbeat(double now, Heartbeat heartbeat) {
       job != nullptr && job->members()[worker.claim->ranks.begin()->value].boot_id != info.boot_id)
     lose_member(cluster, worker, "it restarted");
 
-  worker.rights = heartbeat.rights;
+  worker.rights_era = heartbeat.era;
   take_disk_report(cluster, worker, heartbeat);
   take_notice(cluster, worker, heartbeat.leaving);
   worker.running.reset();
@@ -207,21 +226,61 @@ bool Leader::on_heartbeat(double now, Heartbeat heartbeat) {
     worker.running = report.id;
     worker.reported.emplace(report.rank, report.joined);
   }
-  const bool idle =
-      !worker.claim && !worker.running && !worker.is_outdated() && !is_in_takeover(cluster, worker);
-  if (idle && !worker.idle) cluster.reschedule = true;
-  worker.idle = idle;
-  if (worker.claim || is_in_takeover(cluster, worker)) worker.in_use_at = cluster.now;
+  note_use(cluster, worker);
 
   if (heartbeat.pace > 0) take_probe(cluster, worker, heartbeat.sound_pace / *heartbeat.pace);
   for (const AttemptReport& report : heartbeat.ranks) take_report(cluster, worker, report);
   if (heartbeat.term == cluster.term)
     for (const RepairReport& report : heartbeat.repairs)
-      if (!take_joined_shard(cluster, worker, report)) state_->repairer.take_report(worker, report);
+      if (!take_joined_shard(cluster, worker, report)) repairer.take_report(worker, report);
   take_losses(cluster, worker, heartbeat.losses);
   take_listings(cluster, worker, heartbeat.listings);
   if (heartbeat.inventory) take_inventory(cluster, worker, std::move(*heartbeat.inventory));
-  cluster.to_order.insert(worker.name());
+}
+
+// Only on its own link can a worker join, return or testify.
+Leader::State::Hearing Leader::State::hear_directly(const Report& report) {
+  auto heartbeat = unflatten<Heartbeat>(report.body);
+  const WorkerInfo& info = heartbeat.info;
+  const Timeline::Standing standing = timeline.hear(heartbeat);
+  if (namesake_of(cluster, info) != nullptr || timeline.is_behind()) return Hearing::ignored;
+  if (standing == Timeline::Standing::abandoned) {
+    if (!heartbeat.inventory) return Hearing::lacks_inventory;
+    std::optional<Errands> errands = timeline.recall(*heartbeat.inventory);
+    if (!errands) return Hearing::ignored;
+    excuse_missing(cluster, info.name, *heartbeat.inventory);
+    dispatcher.recall(report, std::move(*errands));
+    return Hearing::answered;
+  }
+  if (heartbeat.term > cluster.term || info.name.empty() || dispatcher.is_overtaken(report))
+    return Hearing::ignored;
+  take_heartbeat(std::move(heartbeat));
+  dispatcher.note_direct(report);
+  return Hearing::answered;
+}
+
+void Leader::State::hear_by_relay(const Report& report) {
+  if (report.is_lease) {
+    Worker& worker = cluster.workers.at(report.worker);
+    timeline.hear_lease(worker);
+    return take_lease(cluster, worker, unflatten<Lease>(report.body));
+  }
+  auto heartbeat = unflatten<Heartbeat>(report.body);
+  timeline.hear_by_relay(heartbeat);
+  take_heartbeat(std::move(heartbeat));
+}
+
+bool Leader::on_summary(double now, const Summary& summary) {
+  State& state = *state_;
+  state.advance(now);
+  const Report* const own = summary.own_report();
+  const State::Hearing hearing = own ? state.hear_directly(*own) : State::Hearing::answered;
+  if (state.timeline.is_behind()) state.dispatcher.forget_all();
+  if (hearing != State::Hearing::answered) return hearing == State::Hearing::ignored;
+  if (!state.dispatcher.hear(summary)) return true;
+  for (const Report& report : summary.reports)
+    if (report.worker != summary.sender && state.dispatcher.note_relayed(report, summary.sender))
+      state.hear_by_relay(report);
   return true;
 }
 
@@ -297,19 +356,9 @@ Leader::Output Leader::take_output(double now) {
   if (is_listening()) return {};
   state_->schedule_if_due();
   Output output{.batch = state_->writer.next_batch(),
-                .orders = std::exchange(state_->recalls, {}),
+                .bulletins = state_->dispatcher.take_bulletins(state_->timeline.mark()),
                 .notes = std::exchange(cluster.notes, {}),
                 .broken_invariants = std::exchange(cluster.broken_invariants, {})};
-  for (Index assignments = 0; !cluster.to_order.empty() && assignments < kMostAssignments;) {
-    const Worker* const worker =
-        find(cluster.workers, cluster.to_order.extract(cluster.to_order.begin()).value());
-    if (worker == nullptr || !worker->up()) continue;
-    Orders& orders =
-        output.orders.emplace_back(worker->name(), orders_for(cluster, *worker)).second;
-    orders.mark = state_->timeline.mark();
-    for (const Duty& duty : orders.duties)
-      if (duty.assignment) ++assignments;
-  }
   auto& replies = state_->replies;
   for (; !replies.empty() && replies.front().touches <= state_->writer.durable_through();
        replies.pop_front())
@@ -358,7 +407,7 @@ bool Leader::honours_rights_before(Index era) const {
     if (worker.record.down &&
         cluster.steady_date() - worker.record.down_since > kRightsLeaseSeconds)
       return false;
-    const bool may_be_behind = !worker.heard || (worker.rights && worker.rights->era < era);
+    const bool may_be_behind = !worker.heard || worker.rights_era < era;
     return may_be_behind && cluster.now - worker.heard_at <= kRightsLeaseSeconds;
   });
 }

@@ -11,7 +11,8 @@
 #include "base/json.hpp"
 #include "cluster/leader/state/boundary.hpp"
 #include "cluster/leader/state/kept.hpp"
-#include "cluster/protocol/heartbeat.hpp"
+#include "cluster/protocol/cluster_settings.hpp"
+#include "cluster/protocol/tree.hpp"
 #include "planning/planner.hpp"
 
 namespace millrace::leader {
@@ -24,7 +25,7 @@ class Leader {
  public:
   struct Output {
     std::optional<Batch> batch;  // never while an earlier one awaits `on_committed`
-    std::vector<std::pair<NodeName, Orders>> orders;
+    Bulletins bulletins;
     std::vector<std::pair<Index, Reply>> replies;
     std::vector<std::string> notes;              // for the log: decisions, with their evidence
     std::vector<std::string> broken_invariants;  // each has halted a job, as `notes` says
@@ -32,11 +33,12 @@ class Leader {
 
   // `term` exceeds every earlier leader's. `unix_offset` plus a time gives the date.
   Leader(Index term, const StoredState& stored, const MachineFigures& machine, double now,
-         double unix_offset, Records records = Records::current);
+         double unix_offset, Records records = Records::current, Index branches = kUsualBranches);
   ~Leader();
 
-  // False if it will get no orders until it brings its inventory again.
-  bool on_heartbeat(double now, Heartbeat heartbeat);
+  // From the link of its sender. False if that will get no orders until it brings its inventory
+  // again. Throws if a report is malformed.
+  bool on_summary(double now, const Summary& summary);
   // The worker's process is gone: its link and its port are closed, which a pause does not cause.
   void on_link_closed(double now, const NodeName& worker);
   void on_request(double now, Index request_id, const Request& request);

@@ -149,13 +149,13 @@ bool Timeline::accept_loss() {
   return true;
 }
 
-std::optional<Orders> Timeline::recall(const Heartbeat& heartbeat) const {
-  if (is_behind() || durable_.era != era_ || !heartbeat.inventory) return std::nullopt;
-  Orders orders{.term = cluster_.term, .mark = durable_};
-  for (const DatasetId& id : *heartbeat.inventory)
+std::optional<Errands> Timeline::recall(std::span<const DatasetId> inventory) const {
+  if (durable_.era != era_) return std::nullopt;
+  Errands errands;
+  for (const DatasetId& id : inventory)
     if (!cluster_.datasets.contains(id) && !cluster_.lost_datasets.contains(id))
-      orders.dead.push_back(id);
-  return orders;
+      errands.dead.push_back(id);
+  return errands;
 }
 
 }  // namespace millrace::leader

@@ -29,6 +29,9 @@ class Timeline {
   const Mark& mark() const { return durable_; }
 
   Standing hear(const Heartbeat& heartbeat);
+  // A worker has a relay only once it has been found current.
+  void hear_by_relay(const Heartbeat& heartbeat) { archived_.note_call(cluster_, heartbeat); }
+  void hear_lease(const Worker& worker) { archived_.note_presence(cluster_, worker.info()); }
   // A new leader first listens for the workers. Until then, and while it is behind any of them, it
   // must not answer, order or commit.
   bool is_listening() const;
@@ -48,7 +51,7 @@ class Timeline {
   bool accept_loss();
   // For an abandoned worker: to end its solver and delete all that the records do not name.
   // Nothing until the word is durable.
-  std::optional<Orders> recall(const Heartbeat& heartbeat) const;
+  std::optional<Errands> recall(std::span<const DatasetId> inventory) const;
 
  private:
   bool has_passed(const Mark& mark) const;

@@ -174,7 +174,7 @@ struct SolverStatus {
   // When broken, the peer that it lost. After wrong bits or a blow-up, the rank in whose pencil
   // they were found, if that is known.
   std::optional<Rank> suspect;
-  std::optional<Alarm> alarm;  // in the phase `wrong_bits`, which a worker reports as `crashed`
+  std::optional<Alarm> alarm;  // in the phase `wrong_bits`
   Step step;
   bool is_ready = false;           // a successor has set itself up, and has its connections
   std::optional<Step> first_step;  // since its beginning or the last takeover, once it steps
@@ -221,6 +221,7 @@ MILLRACE_HAS_JSON(Takeover);
 MILLRACE_HAS_JSON(Rehearsal);
 MILLRACE_HAS_JSON(Directive);
 MILLRACE_HAS_JSON(SaveNotice);
+MILLRACE_HAS_JSON(SolverPhase);
 MILLRACE_HAS_JSON(Alarm);
 MILLRACE_HAS_JSON(SolverStatus);
 MILLRACE_HAS_JSON(SolverUpdate);

@@ -6,6 +6,7 @@ namespace millrace::inline protocol {
 namespace {
 
 constexpr Index kSettingsFormat = 1;
+constexpr Index kMostBranches = 100'000;
 
 std::string read_required(const Path& file) {
   try {
@@ -33,6 +34,7 @@ void to_json(Json& json, const ClusterSettings& value) {
   json = {{"format", kSettingsFormat},
           {"coordinators", value.coordinators},
           {"machine", value.machine}};
+  if (value.branches != kUsualBranches) json["branches"] = value.branches;
 }
 
 void from_json(const Json& json, ClusterSettings& value) {
@@ -40,6 +42,9 @@ void from_json(const Json& json, ClusterSettings& value) {
     fail("it has format {}, which needs a newer millrace", format);
   read_member(json, "coordinators", value.coordinators);
   read_member(json, "machine", value.machine);
+  read_member(json, "branches", value.branches);
+  if (value.branches < 2 || value.branches > kMostBranches)
+    fail("its branches must be from 2 to {}", kMostBranches);
   if (value.coordinators.empty()) fail("it names no coordinator");
 }
 

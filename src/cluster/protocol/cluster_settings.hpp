@@ -19,10 +19,14 @@ struct CoordinatorSettings {
   Address etcd_peer;
 };
 
+// Below the leader, and below each relay of the workers' tree.
+inline constexpr Index kUsualBranches = 16;
+
 // cluster.json. It holds no secret.
 struct ClusterSettings {
   std::vector<CoordinatorSettings> coordinators;
   MachineFigures machine;
+  Index branches = kUsualBranches;
 };
 
 // A user's copy needs only the settings, the authority and a token; a worker's, the settings and

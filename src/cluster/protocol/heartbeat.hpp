@@ -1,5 +1,5 @@
-// What passes between a worker and the leader. Each side states how things stand rather than what
-// has changed, so a lost message or a new leader needs no special handling.
+// What a worker tells the leader, and what it is to do. Both say how things stand rather than what
+// has changed. tree.hpp has the messages that carry them.
 #pragma once
 
 #include <optional>
@@ -12,7 +12,7 @@
 
 namespace millrace::inline protocol {
 
-// Between a worker's heartbeats, unless its Orders ask for longer.
+// Between a worker's heartbeats, unless the leader asks for longer.
 inline constexpr double kHeartbeatSeconds = 1;
 
 // Rises with each release whose workers write what an earlier one, or its leader, would misread. A
@@ -73,12 +73,7 @@ struct RepairReport {
 // honours no client's right.
 inline constexpr double kRightsLeaseSeconds = 12;
 
-struct RightsReport {
-  Index era = 0;     // the latest that the worker has been told
-  double clock = 0;  // its monotonic time
-};
-
-// Every Orders::heartbeat_seconds, and sooner when there is news.
+// Every Common::heartbeat_seconds, and sooner when there is news.
 struct Heartbeat {
   WorkerInfo info;
   Index term = 0;  // of the newest leader that the worker has obeyed
@@ -97,54 +92,44 @@ struct Heartbeat {
   bool is_hung = false;           // a trial of its disk has long been waiting for an answer
   std::vector<Listing> listings;  // of those in the last Orders, once they are ready
   std::vector<LostCopy> losses;   // until Orders::settled_losses names them
-  std::optional<RightsReport> rights;
+  Index era = 0;                  // of clients' rights; the latest that it has been told
 };
 
 struct Duty {
   AttemptId id;
-  std::optional<Assignment> assignment;  // until the worker reports this rank
+  std::optional<Assignment> assignment;  // in the first Orders that can have it
   Directive directive;
-  Placement placement;       // for this rank's new shards; a change applies to those in flight too
-  Directory directory;       // of its holders
-  Index joined = 0;          // as in its Assignment
-  std::optional<Rank> rank;  // which the first leaders did not give
+  Placement placement;  // for this rank's new shards; a change applies to those in flight too
+  Directory directory;  // of its holders
+  Index joined = 0;     // as in its Assignment
+  Rank rank;
 };
 
-// The answer to each heartbeat, and sent unasked when it changes. A worker ignores Orders from an
-// era, or a term within it, lower than one that it has obeyed.
-struct Orders {
-  Index term = 0;
-  std::vector<Duty> duties;  // all in one attempt; it ends any other solver
+// What a worker is to do besides its duties.
+struct Errands {
   std::vector<Repair> repairs;
-  std::vector<DatasetId> dead;  // from its inventory; durably marked as never to commit again
-  Mark mark;                    // of the records that these rest on
-  bool keeps_solver = false;    // with no duty: its job is about to start again
-  bool measures_speed = false;  // it was found slow, and may have recovered
-  std::optional<Rehearsal> rehearsal;  // with no duty: it is a spare of this job
-  double heartbeat_seconds = kHeartbeatSeconds;
-  std::optional<Index> era;            // of clients' rights
-  std::optional<double> rights_until;  // by the worker's clock
-  std::vector<DatasetId> to_list;      // the leader is looking for copies that no manifest names
-  std::vector<Index> settled_losses;   // of its last heartbeat; no record counts on those copies
-  bool stays_for_saves = false;        // if it is told to end, since a job's last save may need it
-  bool tries_disk = false;             // a copy has failed on it, or is late
+  std::vector<DatasetId> dead;        // from its inventory; durably marked as never to commit again
+  bool keeps_solver = false;          // with no duty: its job is about to start again
+  bool measures_speed = false;        // it was found slow, and may have recovered
+  std::vector<DatasetId> to_list;     // the leader is looking for copies that no manifest names
+  std::vector<Index> settled_losses;  // of its last heartbeat; no record counts on those copies
+  bool tries_disk = false;            // a copy has failed on it, or is late
   bool is_released = false;  // it is ephemeral and has been told to end, and nothing needs it now
   bool hurries = false;      // its repairs rescue copies, so they make no way for the steps
 };
 
-// A coordinator's frame to a worker.
-struct CoordinatorReply {
-  std::optional<Orders> orders;  // only from the leader
-  std::string refusal;           // why the worker may not join, and must end
-  DiskAges ages;                 // with orders
-  double backlog = 0;            // seconds for which the leader now takes to get to a heartbeat
+// As a worker derives them, when a heartbeat is answered and when they change. It ignores an era,
+// or a term within it, lower than one that it has obeyed.
+struct Orders : Errands {
+  Index term = 0;
+  Mark mark;                           // of the records that these rest on
+  std::vector<Duty> duties;            // all in one attempt; it ends any other solver
+  std::optional<Rehearsal> rehearsal;  // with no duty: it is a spare of this job
+  Index era = 0;                       // of clients' rights
+  double rights_until = 0;             // by the worker's clock
+  bool stays_for_saves = false;        // if it is told to end, since a job's last save may need it
 };
 
 MILLRACE_HAS_JSON(WorkerInfo);
-MILLRACE_HAS_JSON(AttemptReport);
-MILLRACE_HAS_JSON(Duty);
-MILLRACE_HAS_JSON(Heartbeat);
-MILLRACE_HAS_JSON(Orders);
-MILLRACE_HAS_JSON(CoordinatorReply);
 
 }  // namespace millrace::inline protocol

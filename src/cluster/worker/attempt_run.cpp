@@ -124,8 +124,6 @@ AttemptReport AttemptRun::report() const {
   // News of a blow-up must not overtake the rows that lead up to it.
   if (rows < std::ssize(rows_) && status_.phase == SolverPhase::blown_up)
     report.status.phase = SolverPhase::stepping;
-  // A leader of 0.3.0 refuses a heartbeat with a phase that it does not know.
-  if (status_.alarm) report.status.phase = SolverPhase::crashed;
   for (const auto& [dataset, shard] : shards_)
     if (const std::optional<ProtectResult>& result = *shard.result)
       report.shards.push_back(*result);

@@ -34,7 +34,7 @@ class AttemptRun {
   const AttemptId& id() const { return id_; }
 
   bool serves(const Duty& duty) const {
-    return duty.id == id_ && duty.joined == joined_ && duty.rank.value_or(rank_) == rank_;
+    return duty.id == id_ && duty.joined == joined_ && duty.rank == rank_;
   }
   // Ends the attempt. Gives its solver, if that is sound enough to serve another.
   std::unique_ptr<SolverChild> park();

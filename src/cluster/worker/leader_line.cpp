@@ -2,12 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/json.hpp"
+#include "base/error.hpp"
+#include "cluster/protocol/flat.hpp"
+#include "cluster/protocol/hello.hpp"
 
 namespace millrace::inline worker {
 namespace {
 
-constexpr double kSearchAfterPeriods = 1.5;
 constexpr double kReconnectAfterSeconds = 12;  // TCP's own retries have become slow by then
 constexpr Seconds kConnectTimeout{8};          // thousands of handshakes may be waiting
 constexpr double kLongestStandbyDelaySeconds = 30;
@@ -19,9 +20,14 @@ constexpr double kSearchGapSeconds = 0.05;  // grows with each try, up to half a
 
 }  // namespace
 
-LeaderLine::LeaderLine(const ClusterSettings& cluster, Network& network, Inbox& inbox,
-                       Witness& witness, OrdersHandler on_orders)
-    : network_(network), inbox_(inbox), witness_(witness), on_orders_(std::move(on_orders)) {
+LeaderLine::LeaderLine(const WorkerInfo& info, const ClusterSettings& cluster, const Parts& parts,
+                       OrdersHandler on_orders)
+    : network_(parts.network),
+      inbox_(parts.inbox),
+      witness_(parts.witness),
+      on_orders_(std::move(on_orders)),
+      node_(info, parts.shelf),
+      links_(node_, network_, inbox_, std::bind_front(&LeaderLine::on_bulletin, this)) {
   for (const auto& coordinator : cluster.coordinators) coordinators_.push_back({coordinator.nodes});
 }
 
@@ -32,48 +38,83 @@ double LeaderLine::seconds_without_quorum() const {
   return monotonic_seconds() - std::max(ordered_at_, answers[answers.size() / 2]);
 }
 
+void LeaderLine::tend() {
+  const double now = monotonic_seconds();
+  node_.tend(now);
+  if (node_.take_lost_inventory())
+    for (Coordinator& coordinator : coordinators_) coordinator.inventory.reset();
+  if (node_.take_doubt()) lose_leader();
+  if (leader_ != nullptr && now >= node_.reports_due()) {
+    const Summary summary = node_.pass_up(now);
+    node_.parent() ? links_.send(summary) : leader_->link->send(flatten(summary));
+  }
+  links_.tend(now);
+}
+
+double LeaderLine::rest() const {
+  return std::min(node_.reports_due() - monotonic_seconds(), kRelayPatienceSeconds / 4);
+}
+
 double LeaderLine::delay(bool has_news) const {
-  double gap = period_;
+  if (!node_.may_beat()) return period();
+  double gap = period();
   if (leader_ == nullptr) {
     // A search costs every coordinator as much as a heartbeat costs the leader.
-    const double restraint = searches_ > 0 ? period_ - kHeartbeatSeconds : 0;
+    const double restraint = searches_ > 0 ? period() - kHeartbeatSeconds : 0;
     gap = restraint + std::min(kSearchGapSeconds * searches_, kHeartbeatSeconds / 2);
-  } else if (has_news && !leader_->unanswered_since) {
+  } else if (node_.needs_heartbeat() || (has_news && !leader_->unanswered_since)) {
     gap = kLeastGapSeconds;
   }
   return sent_at_ + gap - monotonic_seconds();
 }
 
+void LeaderLine::lose_leader() {
+  if (std::exchange(leader_, nullptr) != nullptr) node_.begin_search();
+}
+
 void LeaderLine::send(Heartbeat heartbeat) {
   const double now = monotonic_seconds();
-  const auto silence = [&](const Coordinator& other) {
-    return now - other.unanswered_since.value_or(now);
-  };
-  if (leader_ != nullptr && silence(*leader_) > kSearchAfterPeriods * period_) leader_ = nullptr;
+  if (leader_ != nullptr && leader_->silence(now) > kSearchAfterPeriods * period()) lose_leader();
   searches_ = leader_ == nullptr ? searches_ + 1 : 0;
-  sent_at_ = now;
-
   heartbeat.testimony = witness_.testimony();
   if (leader_ != nullptr) heartbeat.testimony->ages.clear();
-  std::optional<Bytes> whole;
+  for (Coordinator& coordinator : coordinators_)
+    if (!coordinator.link && now >= coordinator.standby_at) connect(coordinator);
+  if (node_.parent())
+    send_by_relay(now, std::move(heartbeat));
+  else
+    send_directly(now, std::move(heartbeat));
+  sent_at_ = now;
+}
+
+void LeaderLine::send_by_relay(double now, Heartbeat heartbeat) {
+  if (has_inventory(*leader_, heartbeat)) {
+    heartbeat.inventory.reset();
+  } else {
+    leader_->inventory = heartbeat.inventory;
+    leader_->inventory_at = now;
+  }
+  links_.send(node_.beat(now, heartbeat, now < sent_at_ + period()));
+}
+
+void LeaderLine::send_directly(double now, Heartbeat heartbeat) {
   for (Coordinator& coordinator : coordinators_) {
-    if (leader_ != nullptr && leader_ != &coordinator) {
-      if (!coordinator.link && now >= coordinator.standby_at) connect(coordinator);
-      continue;
-    }
-    if (silence(coordinator) > kReconnectAfterSeconds + 2 * backlog_) disconnect(coordinator);
+    if (leader_ != nullptr && leader_ != &coordinator) continue;
+    if (coordinator.silence(now) > kReconnectAfterSeconds + 2 * backlog_) disconnect(coordinator);
     if (!coordinator.link) connect(coordinator);
-    if (coordinator.unanswered_since && now < coordinator.repeat_at) continue;
-    coordinator.repeat_at = now + std::max(period_, silence(coordinator));
+    if (coordinator.unanswered_since && now < coordinator.repeat_at &&
+        coordinator.session == node_.session())
+      continue;
+    coordinator.session = node_.session();
+    coordinator.repeat_at = now + std::max(period(), coordinator.silence(now));
     if (!coordinator.unanswered_since) coordinator.unanswered_since = now;
     if (has_inventory(coordinator, heartbeat)) {
       auto inventory = std::exchange(heartbeat.inventory, std::nullopt);
-      coordinator.link->send(encode(heartbeat));
+      coordinator.link->send(flatten(node_.beat(now, heartbeat, true)));
       heartbeat.inventory = std::move(inventory);
       continue;
     }
-    if (!whole) whole = encode(heartbeat);
-    coordinator.link->send(*whole);
+    coordinator.link->send(flatten(node_.beat(now, heartbeat, true)));
     coordinator.inventory = heartbeat.inventory;
     coordinator.inventory_at = now;
   }
@@ -86,7 +127,7 @@ bool LeaderLine::has_inventory(const Coordinator& coordinator, const Heartbeat& 
   const auto datasets = static_cast<double>(heartbeat.inventory->size());
   const double stretch = std::max(backlog_ / kHeartbeatSeconds, 1.0);
   return (monotonic_seconds() - coordinator.inventory_at) / stretch <
-         std::max(kPeriodsForEachDataset * datasets * period_,
+         std::max(kPeriodsForEachDataset * datasets * period(),
                   leader_ != nullptr ? kInventorySeconds : 0);
 }
 
@@ -98,21 +139,26 @@ void LeaderLine::connect(Coordinator& coordinator) {
       if (coordinator.link && coordinator.link == link.lock()) work();
     });
   };
-  coordinator.link->start({.on_frame =
-                               [=, this, &coordinator](const Bytes& frame) {
-                                 if_current(
-                                     [this, &coordinator, reply = decode<CoordinatorReply>(frame)] {
-                                       on_reply(coordinator, reply);
-                                     });
-                               },
-                           .on_close =
-                               [=, this, &coordinator](const std::string& why) {
-                                 if_current([this, &coordinator, why] {
-                                   if (leader_ == &coordinator)
-                                     spdlog::warn("lost the leader: {}", why);
-                                   disconnect(coordinator);
-                                 });
-                               }});
+  auto on_frame = [=, this, &coordinator, is_first = true](const Bytes& frame) mutable {
+    CoordinatorReply reply;
+    if (!std::exchange(is_first, false))
+      reply = unflatten<CoordinatorReply>(frame);
+    else if (const std::optional<std::string> refusal = refusal_in(frame))
+      reply.refusal = *refusal;
+    else
+      return;
+    if_current([this, &coordinator, reply = std::move(reply)]() mutable {
+      on_reply(coordinator, std::move(reply));
+    });
+  };
+  const auto on_close = [=, this, &coordinator](const std::string& why) {
+    if_current([this, &coordinator, why] {
+      if (leader_ == &coordinator) spdlog::warn("lost the leader: {}", why);
+      disconnect(coordinator);
+    });
+  };
+  coordinator.link->start({on_frame, on_close});
+  coordinator.link->send(workers_hello());
 }
 
 void LeaderLine::disconnect(Coordinator& coordinator) {
@@ -122,29 +168,41 @@ void LeaderLine::disconnect(Coordinator& coordinator) {
       monotonic_seconds() + kLongestStandbyDelaySeconds * random_bytes(1)[0] / 255;
   coordinator.unanswered_since.reset();
   coordinator.inventory.reset();
-  if (leader_ == &coordinator) leader_ = nullptr;
+  if (leader_ == &coordinator) lose_leader();
 }
 
-void LeaderLine::on_reply(Coordinator& coordinator, const CoordinatorReply& reply) {
+void LeaderLine::on_reply(Coordinator& coordinator, CoordinatorReply reply) {
   if (!reply.refusal.empty()) fail<BadInput>("{}", reply.refusal);
   coordinator.unanswered_since.reset();
   coordinator.answered_at = monotonic_seconds();
   backlog_ = reply.backlog;
   const std::pair obeyed(witness_.testimony().mark.era, term_);
+  const Common* const common = reply.bulletin ? &reply.bulletin->common : nullptr;
   // Only a leader keeps an inventory, and only from a worker that is in its era.
-  if (!reply.orders || reply.orders->mark.era != obeyed.first) coordinator.inventory.reset();
-  if (!reply.orders || std::pair(reply.orders->mark.era, reply.orders->term) < obeyed) {
-    if (leader_ == &coordinator) leader_ = nullptr;
+  if (common == nullptr || common->mark.era != obeyed.first) coordinator.inventory.reset();
+  if (common == nullptr || std::pair(common->mark.era, common->term) < obeyed) {
+    if (leader_ == &coordinator) lose_leader();
     return;
   }
-  const bool fresh = leader_ != &coordinator || reply.orders->term != term_;
-  leader_ = &coordinator;
-  term_ = reply.orders->term;
-  period_ = reply.orders->heartbeat_seconds;
-  ordered_at_ = coordinator.answered_at;
-  witness_.note(reply.orders->mark, reply.ages);
-  if (fresh) spdlog::info("following {} in term {}", coordinator.address.text(), term_);
-  on_orders_(*reply.orders, fresh);
+  if (leader_ != &coordinator || common->term != term_) {
+    lose_leader();
+    leader_ = &coordinator;
+    term_ = common->term;
+    is_fresh_ = true;
+    spdlog::info("following {} in term {}", coordinator.address.text(), term_);
+  }
+  on_bulletin(std::move(*reply.bulletin));
+}
+
+void LeaderLine::on_bulletin(Bulletin bulletin) {
+  const double now = monotonic_seconds();
+  const std::optional<Orders> orders = node_.on_bulletin(now, std::move(bulletin));
+  if (!orders) return;
+  ordered_at_ = now;
+  backlog_ = node_.common().backlog;
+  witness_.note(orders->mark, node_.common().ages);
+  links_.tend(now);  // those below should not wait while it starts a solver
+  on_orders_(*orders, std::exchange(is_fresh_, false));
 }
 
 }  // namespace millrace::inline worker

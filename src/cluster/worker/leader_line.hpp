@@ -8,15 +8,16 @@
 
 #include "base/inbox.hpp"
 #include "cluster/protocol/cluster_settings.hpp"
-#include "cluster/protocol/heartbeat.hpp"
+#include "cluster/worker/tree_links.hpp"
 #include "cluster/worker/witness.hpp"
 #include "messages/link.hpp"
 
 namespace millrace::inline worker {
 
-// Heartbeats go to the leader while it answers, and otherwise to every coordinator. A silent link
-// stays open for a long while, because the leader takes a closed one for a crash. Links to
-// the others are kept open too, so that a new leader does not begin with thousands of handshakes.
+// Heartbeats go to the leader, directly or by a relay, while it answers, and otherwise to every
+// coordinator. A silent link stays open for a long while, because the leader takes a closed one for
+// a crash. Links to the others are kept open too, so that a new leader does not begin with
+// thousands of handshakes.
 //
 // A coordinator may be slow to answer because it has too many heartbeats, so one that owes an
 // answer is sent ever fewer. Nor is a link given up for a delay that the leader's backlog explains.
@@ -25,11 +26,24 @@ class LeaderLine {
   // `fresh`: these are the first orders over this link, or of this term.
   using OrdersHandler = std::function<void(const Orders& orders, bool fresh)>;
 
-  // `on_orders` runs from `inbox`, and never for a term lower than an earlier one.
-  LeaderLine(const ClusterSettings& cluster, Network& network, Inbox& inbox, Witness& witness,
+  struct Parts {
+    Network& network;
+    Inbox& inbox;
+    Witness& witness;
+    SheetShelf& shelf;
+  };
+
+  // `on_orders` runs from the inbox, and never for a term lower than an earlier one.
+  LeaderLine(const WorkerInfo& info, const ClusterSettings& cluster, const Parts& parts,
              OrdersHandler on_orders);
 
-  Index term() const { return term_; }
+  // From any thread: a link from a worker for which this one is to relay.
+  void accept(const std::shared_ptr<Link>& link) { links_.accept(link); }
+  // To be called after the inbox has run, and at the latest after `rest` seconds.
+  void tend();
+  double rest() const;
+
+  Index term() const { return node_.common().term; }  // of the last orders
   bool has_leader() const { return leader_ != nullptr; }
   // Since it last heard from a leader, or from enough coordinators to elect one.
   double seconds_without_quorum() const;
@@ -49,22 +63,32 @@ class LeaderLine {
     double standby_at = 0;  // when to open a link to it again, if another leads
     std::optional<std::vector<DatasetId>> inventory;  // as last sent, unless that was in vain
     double inventory_at = 0;
+    Index session = 0;  // of the last heartbeat that it was sent
+
+    double silence(double now) const { return now - unanswered_since.value_or(now); }
   };
 
   bool has_inventory(const Coordinator& coordinator, const Heartbeat& heartbeat) const;
   void connect(Coordinator& coordinator);
   void disconnect(Coordinator& coordinator);
-  void on_reply(Coordinator& coordinator, const CoordinatorReply& reply);
+  void send_by_relay(double now, Heartbeat heartbeat);
+  void send_directly(double now, Heartbeat heartbeat);
+  void lose_leader();
+  void on_reply(Coordinator& coordinator, CoordinatorReply reply);
+  void on_bulletin(Bulletin bulletin);
+  double period() const { return node_.common().heartbeat_seconds; }
 
   Network& network_;
   Inbox& inbox_;
   Witness& witness_;
   OrdersHandler on_orders_;
+  TreeNode node_;
+  TreeLinks links_;
   std::vector<Coordinator> coordinators_;
   Coordinator* leader_ = nullptr;
   Index term_ = 0;
-  double period_ = kHeartbeatSeconds;  // as the last leader asked
-  double backlog_ = 0;                 // of the leader, as any coordinator last gave it
+  bool is_fresh_ = false;  // it has found a leader, and has yet to obey it
+  double backlog_ = 0;     // of the leader, as any coordinator last gave it
   double sent_at_ = 0;
   double ordered_at_ = 0;
   int searches_ = 0;  // heartbeats since there was last a leader

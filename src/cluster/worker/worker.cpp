@@ -46,7 +46,8 @@ class Worker {
 
   void run() {
     while (!may_end()) {
-      inbox_.run(Seconds(std::min(line_.delay(has_news_), kLongestWaitSeconds)));
+      inbox_.run(Seconds(std::min({line_.delay(has_news_), line_.rest(), kLongestWaitSeconds})));
+      line_.tend();
       ranks_.tend();
       keeper_.make_way_for(hurries_ || is_doomed() ? Foreground{} : ranks_.foreground());
       if (line_.delay(has_news_) <= 0) line_.send(heartbeat());
@@ -80,9 +81,12 @@ class Worker {
         keeper_(options.name, storage_, std::move(listeners.storage), key_),
         witness_(options.data / "testimony.json", key_),
         network_(key_),
-        line_(options.cluster.settings(), network_, inbox_, witness_,
+        line_(info_, options.cluster.settings(), {network_, inbox_, witness_, shelf_},
               [this](const Orders& orders, bool fresh) { obey(orders, fresh); }),
-        port_(std::move(listeners.mesh), key_),
+        port_(std::move(listeners.mesh), key_,
+              [this](Descriptor socket, TlsSession tls) {
+                line_.accept(network_.adopt(std::move(socket), std::move(tls)));
+              }),
         ranks_({{}, info_.name, storage_, key_.secret, options.threads, info_.mesh},
                {inbox_, network_, keeper_, port_, has_news_}) {
     info_.gives_verdicts = true;
@@ -145,10 +149,8 @@ class Worker {
     follow(orders.term, orders.repairs);
     keeper_.list(orders.to_list);
     keeper_.settle_losses(orders.settled_losses);
-    if (orders.era.value_or(era_) != era_) has_news_ = true;
-    era_ = orders.era.value_or(era_);
-    // An earlier release's leader gives neither.
-    keeper_.honour_rights(era_, orders.rights_until.value_or(ordered_at_ + kRightsLeaseSeconds));
+    if (std::exchange(era_, orders.era) != orders.era) has_news_ = true;
+    keeper_.honour_rights(era_, orders.rights_until);
   }
 
   void follow(Index term, const std::vector<Repair>& repairs) {
@@ -173,7 +175,7 @@ class Worker {
                    .term = line_.term(),
                    .free_disk_bytes = keeper_.free_bytes(),
                    .leaving = leaving_since_.has_value()};
-    beat.rights = {era_, monotonic_seconds()};
+    beat.era = era_;
     beat.stored_disk_bytes = keeper_.stored_bytes();
     if (disk_probe_.take_failure()) keeper_.note_failed_write(1);
     beat.is_hung = disk_probe_.is_hung();
@@ -204,6 +206,7 @@ class Worker {
   Keeper keeper_;
   Witness witness_;
   Network network_;
+  SheetShelf shelf_;
   LeaderLine line_;
   SharedPort port_;
   Ranks ranks_;

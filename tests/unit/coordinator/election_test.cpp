@@ -22,7 +22,7 @@ struct Elections : testing::Test {
     Election election(node.site, node.etcd, node.peers, node.files, node.member);
     const bool has_claimed = eventually(
         [&] {
-          election.poll([](const NodeName&, const Orders&) {});
+          election.poll([](const NodeName&, const Bulletin&) {});
           return node.peers.own().leading;
         },
         seconds);

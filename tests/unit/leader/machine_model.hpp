@@ -100,6 +100,8 @@ struct Machine {
 
   Mark mark;  // on its disk
   Index term = 0;
+  Index rights_era = 0;
+  double rights_until = 0;
   bool leaving = false;
   bool stays_for_saves = false;
   bool is_released = false;
@@ -152,9 +154,9 @@ class Machines {
   bool exists_on(const Manifest& manifest, const std::function<bool(const Machine&)>& counts) const;
   bool is_whole(const Manifest& manifest) const;
   ProtectResult protect(Machine& owner, const ProtectTask& task);
+  bool is_cut(const Machine& from, const Machine& to) const;
 
  private:
-  bool is_cut(const Machine& from, const Machine& to) const;
   bool reaches(const Machine& from, const Machine& to) const;
   bool read(const Machine& reader, const DatasetId& id, const ShardRecord& shard,
             const Directory& directory, std::vector<Damage>& damage) const;

@@ -104,6 +104,8 @@ void Machines::obey(Machine& machine, const Orders& orders) {
   for (const Index id : orders.settled_losses)
     std::erase_if(machine.losses, [&](const LostCopy& loss) { return loss.id == id; });
   if (orders.tries_disk) machine.disk_tried_at = machine.disk_tried_at.value_or(now_);
+  if (std::exchange(machine.rights_era, orders.era) != orders.era) machine.has_news = true;
+  machine.rights_until = orders.rights_until;
   machine.measures_speed = orders.measures_speed;
   machine.stays_for_saves = orders.stays_for_saves;
   machine.is_released = orders.is_released;
@@ -152,6 +154,7 @@ std::optional<Heartbeat> Machines::heartbeat(Machine& machine) {
   if (machine.hung_until <= now_) machine.disk_tried_at.reset();
   beat.is_hung = now_ - machine.disk_tried_at.value_or(now_) > kHungSeconds;
   beat.testimony = {machine.mark};
+  beat.era = machine.rights_era;
   beat.losses = machine.losses;
   beat.sound_pace = 1;
   if (machine.measures_speed) beat.pace = machine.has_slow_memory ? 1 : machine.speed;

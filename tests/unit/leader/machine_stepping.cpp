@@ -142,7 +142,7 @@ void Machines::save(Team& team, bool last) {
 bool Machines::stops_for_wrong_numbers(Team& team, Row& row) {
   const auto raise = [&](Solver& solver, const Alarm& alarm) {
     solver.report.status.alarm = alarm;
-    set_phase(solver, SolverPhase::crashed, "a check failed", solver.report.rank);
+    set_phase(solver, SolverPhase::wrong_bits, "a check failed", solver.report.rank);
     return true;
   };
   const auto blow_up = [&](Rank worst) {

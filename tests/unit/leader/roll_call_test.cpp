@@ -126,7 +126,7 @@ TEST_F(RollCallOfAnEarlierRelease, ACopyAwaitsEveryDisk) {
   world.run_for(100);
   world.replace_leader(1);
   world.run_for(5);
-  world.leader().on_heartbeat(world.now, namesake_of(3));
+  world.leader().on_summary(world.now, first_summary(namesake_of(3)));
   world.run_for(100);
   EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("w0003 has another disk"));
   start({3});
@@ -137,8 +137,8 @@ TEST_F(RollCallOfAnEarlierRelease, ADiskThatHasLostItsNoteVouchesForNoCopy) {
   cut_power(Records::copied);
   start({1, 2, 3});
   world.run_for(2);
-  world.leader().on_heartbeat(
-      world.now, {.info = world.machine(0).info, .testimony = Testimony{.is_lost = true}});
+  world.leader().on_summary(world.now, first_summary({.info = world.machine(0).info,
+                                                      .testimony = Testimony{.is_lost = true}}));
   world.run_for(100);
   EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("hear from w0000."));
 }
@@ -158,7 +158,7 @@ TEST_F(RollCallOfAnEarlierRelease, NorDoesOneWhoseReleaseKeepsNoNotes) {
   cut_power(Records::copied);
   start({1, 2, 3});
   world.run_for(2);
-  world.leader().on_heartbeat(world.now, {.info = world.machine(0).info});
+  world.leader().on_summary(world.now, first_summary({.info = world.machine(0).info}));
   world.run_for(100);
   EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("hear from w0000."));
 }
@@ -175,7 +175,7 @@ TEST_F(RollCall, NamesakesElsewhereStandInForNobody) {
   cut_power(Records::maybe_old);
   world.store = backup;
   world.run_for(2);
-  for (Index i = 0; i < 4; ++i) world.leader().on_heartbeat(world.now, namesake_of(i));
+  for (Index i = 0; i < 4; ++i) world.leader().on_summary(world.now, first_summary(namesake_of(i)));
   world.run_for(100);
   EXPECT_TRUE(world.leader().missing_witnesses());
   start({0});
@@ -185,7 +185,7 @@ TEST_F(RollCall, NamesakesElsewhereStandInForNobody) {
 TEST_F(RollCall, AWitnessCountsThoughANamesakeHasCalledFirst) {
   cut_power(Records::maybe_old);
   world.run_for(2);
-  world.leader().on_heartbeat(world.now, namesake_of(0));
+  world.leader().on_summary(world.now, first_summary(namesake_of(0)));
   start({0, 1, 2});
   expect_the_wait_to_end();
 }
@@ -198,7 +198,7 @@ TEST_F(RollCall, ANewWorkerFromAnImageOfAWitnessIsNone) {
   clone.info.name = "clone";
   clone.info.disk_id = world.machine(0).info.disk_id;
   clone.testimony->mark = world.machine(0).mark;
-  world.leader().on_heartbeat(world.now, clone);
+  world.leader().on_summary(world.now, first_summary(clone));
   world.run_for(100);
   EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("hear from w0000."));
 }
@@ -230,8 +230,8 @@ TEST_F(RollCall, ANamesakeThatMissedAnAcceptedLossHasNobodyElseRecalled) {
   EXPECT_EQ(world.ask("accept-loss", "").body["accepted"], true);
   world.run_for(30);
   world.leader().take_output(world.now);
-  world.leader().on_heartbeat(world.now, namesake_of(0));
-  EXPECT_TRUE(world.leader().take_output(world.now).orders.empty());
+  world.leader().on_summary(world.now, first_summary(namesake_of(0)));
+  EXPECT_TRUE(world.leader().take_output(world.now).bulletins.empty());
 }
 
 }  // namespace

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "leader/world.hpp"
@@ -6,39 +5,20 @@
 namespace millrace::model {
 namespace {
 
-TEST(Scale, ALargeJobsAssignmentsLeaveInSeveralOutputs) {
-  constexpr Index kWorkers = 1024;
-  Store store;
-  Machines machines(store);
-  Leader leader(1, {}, {}, 0, 0);
-  for (Index i = 0; i < kWorkers; ++i) leader.on_heartbeat(0, *machines.heartbeat(machines.add()));
-  leader.on_request(0, 1, {"ada", false, "submit", "", {{"settings", small_case(kWorkers, 10)}}});
-  Index assigned = 0, most = 0;
-  for (Index tick = 1; tick <= 10; ++tick) {
-    const Leader::Output output = leader.take_output(0.1 * static_cast<double>(tick));
-    const Index count = std::ranges::count_if(output.orders, [](const auto& entry) {
-      return !entry.second.duties.empty() && entry.second.duties[0].assignment;
-    });
-    assigned += count;
-    most = std::max(most, count);
-    if (output.batch) leader.on_committed(0.1 * static_cast<double>(tick));
-  }
-  EXPECT_EQ(assigned, kWorkers);
-  EXPECT_LT(most, kWorkers / 2);
-}
-
 TEST(Scale, ALargeClustersWorkersBeatLessOftenAndAreWaitedForLonger) {
   for (const auto& [workers, period, state] :
        {std::tuple(400, 1.0, "down"), {1000, 2.5, "suspect"}}) {
     Store store;
     Machines machines(store);
     Leader leader(1, {}, {}, 0, 0);
-    for (int i = 0; i < workers; ++i) leader.on_heartbeat(0, *machines.heartbeat(machines.add()));
+    for (int i = 0; i < workers; ++i)
+      leader.on_summary(0, first_summary(*machines.heartbeat(machines.add())));
     double asked = 0;
     for (double now = 0.5; now < 15; now += 0.5) {
       leader.on_tick(now);
       const Leader::Output output = leader.take_output(now);
-      if (!output.orders.empty()) asked = output.orders.front().second.heartbeat_seconds;
+      if (!output.bulletins.empty())
+        asked = output.bulletins.front().second.common.heartbeat_seconds;
       if (output.batch) leader.on_committed(now);
     }
     EXPECT_EQ(asked, period);
@@ -52,8 +32,10 @@ TEST(Scale, FourThousandWorkersBeatNoMoreOftenThanOneCoreCanHear) {
   Store store;
   Machines machines(store);
   Leader leader(1, {}, {}, 0, 0);
-  for (int i = 0; i < kWorkers; ++i) leader.on_heartbeat(0, *machines.heartbeat(machines.add()));
-  const double each_second = kWorkers / leader.take_output(1).orders.at(0).second.heartbeat_seconds;
+  for (int i = 0; i < kWorkers; ++i)
+    leader.on_summary(0, first_summary(*machines.heartbeat(machines.add())));
+  const double each_second =
+      kWorkers / leader.take_output(1).bulletins.at(0).second.common.heartbeat_seconds;
   EXPECT_LE(each_second, 1000);
 }
 
@@ -79,7 +61,8 @@ TEST(Scale, AnOverrunLeaderGivesUpNoWorkerForItsOwnDelay) {
 // to.
 struct LargeJob {
   LargeJob(Index in_x, Index in_z, double period, Index heights = 16)
-      : world(in_x * in_z * 25 / 24, 1) {
+      : world(in_x * in_z * 25 / 24, 1, 0, kUsualBranches) {
+    world.machines.seconds_per_cell *= 16 / static_cast<double>(heights);
     world.watchers.emplace_back([this, period](bool /*is_shown*/) {
       for (auto& [name, machine] : world.machines.all)
         if (machine.beat_at != beats[&machine])
@@ -121,42 +104,32 @@ TEST(Scale, NorOneOfNearlyFourThousand) {
   EXPECT_LT(run.seconds_to_recover(true), 22.5);
 }
 
-// It fails: the last workers are blamed before their assignments have left.
-TEST(Scale, DISABLED_ASlowLeaderIsOnlySlow) {
+// Once each worker had an assignment of its own, and the last were blamed before theirs had left.
+TEST(Scale, ASlowLeaderIsOnlySlow) {
   LargeJob run(32, 30, 2.5, 1536);
   World& world = run.world;
-  world.leaders_share = 0.1;
-  world.crash(world.machine(500));
-  world.run_for(240);
-  const Json status = world.status(run.job);
-  EXPECT_EQ(status["attempt"], 2) << status["history"];
-  EXPECT_EQ(status["state"], "running");
+  for (Index attempt = 1; const double share : {0.1, 0.02}) {
+    world.leaders_share = share;
+    world.crash(world.machine(500 + attempt));
+    world.run_for(40);
+    const Json status = world.status(run.job);
+    EXPECT_EQ(status["attempt"], ++attempt) << status["history"];
+    EXPECT_EQ(status["state"], "running");
+  }
 }
 
-// Expected to fail. Every survivor is sent the grid again, twice, so that 3,840 ranks cost the
-// leader over 100 MB to encode, and most of the time that a recovery may take.
-TEST(Scale, KnownIssueARecoverySendsEachSurvivorTheWholeGrid) {
-  constexpr Index kHeights = 1536;
-  LargeJob run(6, 4, 1, kHeights);
-  run.world.weighs_orders = true;
-  run.seconds_to_recover(false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(run.world.largest_orders, 8 * kHeights), "largest_orders");
-}
-
-TEST(Scale, OrdersGrowOnlyWithARowAndAColumn) {
-  const auto largest_orders = [](Index side) {
-    World world(side * side, 1);
-    Case settings = small_case(side * side, 1000);
-    settings.grid = {6, 3, 16 * side, 16 * side, tanh_faces(16, 0)};
-    settings.resources.layout = {side, side};
-    const JobId job = world.submit(settings);
-    world.run_until([&] { return world.seen[job].saved_step > 0; }, 30);
-    world.weighs_orders = true;
-    world.machines.start(world.machine(0));
-    world.run_until([&] { return world.seen[job].saved_step > 20; }, 30);
-    return world.largest_orders;
+TEST(Scale, ARecoveryCostsTheLeaderNoMoreMessagesOrBytesInALargerJob) {
+  const auto cost = [](Index in_x, Index in_z, Index heights) {
+    LargeJob run(in_x, in_z, 2.5, heights);
+    run.world.machines.seconds_per_cell *= 10;  // so that no save falls into it
+    run.world.run_for(5);
+    run.world.leaders_share = 1e3;
+    run.seconds_to_recover(false);
+    return run.world.said;
   };
-  EXPECT_LT(largest_orders(24), 4 * largest_orders(6));
+  const World::Traffic small = cost(20, 16, 16), large = cost(48, 40, 1536);
+  EXPECT_LT(large.messages, 2 * small.messages);
+  EXPECT_LT(large.bytes, 2 * small.bytes);
 }
 
 }  // namespace

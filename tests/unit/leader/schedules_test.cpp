@@ -366,6 +366,14 @@ class Schedule {
     return save != nullptr && !world_.machines.exists(*save);
   }
 
+  // A finished job may have lost its last save a moment ago.
+  Json hold_once_rebuilt(const JobId& job) {
+    Json held;
+    world_.run_until([&] { return !(held = world_.ask("hold", job).body).contains("postponed"); },
+                     600);
+    return held;
+  }
+
   void check_result(const JobId& job, const Case& settings) {
     if (world_.seen.at(job).state != "finished") return;
     const Json status = world_.status(job);
@@ -374,7 +382,7 @@ class Schedule {
                 latest_save(job) != nullptr,
             "job {} finished without its last save", job);
     if (!settings.output.probes.empty())
-      require(world_.ask("hold", job).body["records"].back()["step"] == status["step"],
+      require(hold_once_rebuilt(job)["records"].back()["step"] == status["step"],
               "job {} lacks its last records", job);
     // Each row is of the one flow that its lineage's layout carried on from the row before.
     Field undisturbed;
@@ -493,22 +501,13 @@ TEST(Schedule, AWeakShardIsReconsidered) {
 
 // A worker loses all its files of a dataset, and a second later a repair sends it another, so that
 // its inventory never lacks the dataset.
-void hide_a_loss_behind_a_repair(bool is_reported) {
+TEST(Schedule, ALossThatARepairHidesFromTheInventoryIsMendedOnceReported) {
   play_one<Schedule>(50425, [&](Schedule& schedule) {
     schedule.favour_takeovers();
     schedule.record_as_0_3_did();
-    if (is_reported) schedule.report_vanished_files();
+    schedule.report_vanished_files();
     schedule.run();
   });
-}
-
-TEST(Schedule, ALossThatARepairHidesFromTheInventoryIsMendedOnceReported) {
-  hide_a_loss_behind_a_repair(true);
-}
-
-// Expected to fail. A worker of 0.3.0 reports no file that vanishes.
-TEST(Schedule, KnownIssueOnAnOldWorkerItAwaitsTheBackgroundCheck) {
-  EXPECT_NONFATAL_FAILURE(hide_a_loss_behind_a_repair(false), "lacks a copy");
 }
 
 // In two, the steps alone take over 1,500 s, on machines that cannot be left. In the last, a job

@@ -193,11 +193,11 @@ TEST_F(Timeline, AnInventoryThatWasIgnoredIsAskedForOnceTheLossIsAccepted) {
   world.store = backup;
   world.run_for(30);
   Heartbeat repeat{.info = world.machine(0).info, .testimony = Testimony{world.machine(0).mark}};
-  EXPECT_TRUE(world.leader().on_heartbeat(world.now, repeat));
+  EXPECT_TRUE(world.leader().on_summary(world.now, first_summary(repeat)));
   world.ask("accept-loss", "");
-  EXPECT_FALSE(world.leader().on_heartbeat(world.now, repeat));
+  EXPECT_FALSE(world.leader().on_summary(world.now, first_summary(repeat)));
   repeat.inventory.emplace();
-  EXPECT_TRUE(world.leader().on_heartbeat(world.now, repeat));
+  EXPECT_TRUE(world.leader().on_summary(world.now, first_summary(repeat)));
 }
 
 TEST_F(Timeline, OnlyTheAdministratorsWordGivesUpWhatIsNewer) {

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "cluster/protocol/flat.hpp"
 #include "leader/protection_audit.hpp"
 
 namespace millrace::model {
@@ -18,7 +19,16 @@ Case small_case(Index workers, Index steps, Index save_every) {
   return settings;
 }
 
-World::World(Index workers, std::uint64_t seed, Index racks) : random(seed) {
+World::World(Index workers, std::uint64_t seed, Index racks, Index branches)
+    : tree(machines, {.delay = [this] { return uniform(-1, 1) * longest_message_seconds / 2; },
+                      .may_call_leader =
+                          [this](const Machine& caller) {
+                            return !leaders_share || !links_[caller.info.name].is_unread;
+                          },
+                      .to_leader = std::bind_front(&World::call_leader, this),
+                      .on_assignment = std::bind_front(&World::check_assignment, this)}),
+      random(seed),
+      branches_(branches) {
   for (Index i = 0; i < workers; ++i)
     machines.add(racks > 0 ? fmt::format("rack{}", i % racks) : "");
   replace_leader(0);
@@ -63,10 +73,10 @@ double World::run_until(const JobId& job, const std::string& state, double limit
 
 void World::crash(Machine& machine) {
   machines.stop(machine);
+  tree.close_links_to(now, machine);
   for (Seat& seat : seats_) {
     if (seat.term != links_[machine.info.name].term || seat.frozen_until > now) continue;
-    std::erase_if(seat.inbox,
-                  [&](auto& sent) { return sent.second.info.name == machine.info.name; });
+    std::erase_if(seat.inbox, [&](auto& sent) { return sent.second.sender == machine.info.name; });
     seat.leader->on_link_closed(now, machine.info.name);
   }
 }
@@ -90,46 +100,46 @@ void World::freeze_leader(double seconds) {
 
 void World::elect() {
   seats_.push_back({term_, std::make_unique<Leader>(term_, store.state, MachineFigures{}, now,
-                                                    clock_offset, records)});
+                                                    clock_offset, records, branches_)});
   polled_batches_ = -1;
 }
 
 void World::exchange_messages() {
-  for (auto sent = orders_.begin(); sent != orders_.end() && sent->first <= now;) {
-    const auto& [name, boot, orders] = sent->second;
-    Machine& machine = machines.all.at(name);
-    if (machine.info.boot_id == boot && machine.frozen_until <= now && machine.deaf_until <= now)
-      machines.obey(machine, orders);
-    sent = orders_.erase(sent);
-  }
   for (auto& [name, machine] : machines.all) {
     Link& link = links_[name];
     if (link.term != term_ && now >= link.search_until && has_leader()) {
       link.term = term_;
       link.is_unanswered = true;
+      link.is_unread = false;
+      tree.begin_search(machine);
       machine.has_news = machine.inventory_changed = true;
     }
     machine.searches = link.is_unanswered;
     if (!machine.up || link.term != term_ ||
         std::max({machine.frozen_until, machine.mute_until, machine.hung_until}) > now)
       machine.absent_at = now;
-    if (leaders_share && link.is_unread) continue;
-    std::optional<Heartbeat> beat = machines.heartbeat(machine);
-    if (!beat || machine.mute_until > now) continue;
-    link.is_unread = true;
-    link.up_at = std::max(link.up_at, now + uniform(-1, 1) * longest_message_seconds);
-    for (Seat& seat : seats_) {
-      if (seat.term != link.term) continue;
-      if (uniform(0, 1) < echo_chance) seat.inbox.emplace(now + uniform(1, 15), *beat);
-      seat.inbox.emplace(link.up_at, std::move(*beat));
-    }
   }
+  tree.exchange(now);
 }
 
-// The costs are those measured on a real leader.
-void World::charge(Seat& seat, const auto& message) const {
-  if (leaders_share)
-    seat.seconds_in_hand -= 40e-6 + 25e-9 * static_cast<double>(encode(message).size());
+void World::call_leader(const Machine& machine, Summary summary) {
+  Link& link = links_[machine.info.name];
+  link.is_unread = true;
+  link.up_at = std::max(link.up_at, now + uniform(-1, 1) * longest_message_seconds);
+  const auto seat = std::ranges::find(seats_, link.term, &Seat::term);
+  if (seat == seats_.end()) return;
+  if (uniform(0, 1) < echo_chance) seat->inbox.emplace(now + uniform(1, 15), summary);
+  seat->inbox.emplace(link.up_at, std::move(summary));
+}
+
+// The costs are about those measured on a real leader.
+void World::charge(Seat& seat, Traffic& traffic, const auto& message, Index reports) {
+  if (!leaders_share) return;
+  const Index bytes = std::ssize(flatten(message));
+  ++traffic.messages;
+  traffic.bytes += bytes;
+  seat.seconds_in_hand -=
+      40e-6 + 10e-6 * static_cast<double>(reports) + 25e-9 * static_cast<double>(bytes);
 }
 
 // As in a coordinator, one thread reads, and another decides and sends. They share the core.
@@ -142,10 +152,11 @@ void World::serve(Seat& seat) {
   if (seat.outbox.empty()) seat.leader->on_tick(now);
   for (auto sent = seat.inbox.begin();
        sent != seat.inbox.end() && sent->first <= now && seat.seconds_in_hand >= for_sending;) {
-    charge(seat, sent->second);
-    links_[sent->second.info.name].is_unread = false;
-    seat.boots[sent->second.info.name] = sent->second.info.boot_id;
-    seat.leader->on_heartbeat(now, std::move(sent->second));
+    const Summary& summary = sent->second;
+    charge(seat, heard, summary, std::ssize(summary.reports));
+    links_[summary.sender].is_unread = false;
+    seat.processes[summary.sender] = summary.process;
+    seat.leader->on_summary(now, summary);
     sent = seat.inbox.erase(sent);
   }
   for (auto& [id, sent] : requests_)
@@ -166,7 +177,7 @@ void World::serve(Seat& seat) {
 }
 
 void World::take_output(Seat& seat) {
-  send_orders(seat);
+  send_bulletins(seat);
   if (!seat.outbox.empty()) return;
   Leader::Output output = seat.leader->take_output(now);
   for (const std::string& note : output.notes)
@@ -178,8 +189,8 @@ void World::take_output(Seat& seat) {
     seat.applied = false;
     seat.apply_at = now + uniform(-1, 1) * longest_commit_seconds;
   }
-  std::ranges::move(output.orders, std::back_inserter(seat.outbox));
-  send_orders(seat);
+  std::ranges::move(output.bulletins, std::back_inserter(seat.outbox));
+  send_bulletins(seat);
   for (const auto& [id, reply] : output.replies) {
     if (seat.term != term_) continue;
     const auto sent = requests_.extract(id);
@@ -190,28 +201,42 @@ void World::take_output(Seat& seat) {
   }
 }
 
-void World::send_orders(Seat& seat) {
+void World::send_bulletins(Seat& seat) {
   for (; !seat.outbox.empty() && seat.seconds_in_hand >= 0; seat.outbox.pop_front()) {
-    auto& [name, orders] = seat.outbox.front();
-    charge(seat, orders);
-    if (weighs_orders) largest_orders = std::max(largest_orders, std::ssize(encode(orders)));
-    for (const Duty& duty : orders.duties) {
-      if (seat.term != term_) break;
-      require(store.rebuilds.contains(duty.id.job) ||
-                  duty.directive.logged.value <= std::ssize(store.logs[duty.id.job]),
-              "row {} was acknowledged before it was durable", duty.directive.logged);
-      if (duty.assignment) check_assignment(*duty.assignment);
-    }
+    auto& [name, bulletin] = seat.outbox.front();
+    charge(seat, said, bulletin, std::ssize(bulletin.envelopes));
+    if (seat.term == term_) check_bulletin(bulletin);
     Link& link = links_[name];
     if (link.term != seat.term) continue;
     link.is_unanswered = false;
     link.down_at = std::max(link.down_at, now + uniform(-1, 1) * longest_message_seconds);
-    orders_.emplace(link.down_at, std::tuple(name, seat.boots[name], std::move(orders)));
+    tree.from_leader(link.down_at, name, seat.processes[name], std::move(bulletin));
+  }
+}
+
+void World::check_bulletin(const Bulletin& bulletin) {
+  for (const SheetChange& change : bulletin.sheets) {
+    const auto page = change.changed.find(JobSheet::kHead);
+    if (page == change.changed.end()) continue;
+    const auto head = unflatten<SheetHead>(page->second);
+    require(head.id.attempt <= progress_of(store, change.job).value().attempt,
+            "attempt {} of job {} was given out before it was durable", head.id.attempt,
+            change.job);
+  }
+  for (const Envelope& envelope : bulletin.envelopes) {
+    if (!envelope.letter || store.rebuilds.contains(envelope.job)) continue;
+    if (const auto directive = unflatten<Letter>(*envelope.letter).directive)
+      require(directive->second.logged.value <= std::ssize(store.logs[envelope.job]),
+              "row {} was acknowledged before it was durable", directive->second.logged);
   }
 }
 
 void World::check_assignment(const Assignment& assignment) {
-  if (assignment.predecessor) return;
+  // One of an attempt that has ended on its way can do nothing.
+  const auto progress = progress_of(store, assignment.id.job);
+  if (assignment.predecessor || !progress || !progress->life.is_live() ||
+      progress->attempt != assignment.id.attempt)
+    return;
   const JobId& job = assignment.id.job;
   const Index from = assignment.save ? assignment.save->id.step.value : 0;
   require(!assignment.save || store.manifest(assignment.save->id) != nullptr,

@@ -5,7 +5,7 @@
 #include <functional>
 #include <list>
 
-#include "leader/machine_model.hpp"
+#include "leader/tree_model.hpp"
 
 namespace millrace::model {
 
@@ -14,10 +14,12 @@ Case small_case(Index workers, Index steps, Index save_every = 10);
 
 class World {
  public:
-  World(Index workers, std::uint64_t seed, Index racks = 0);
+  // With two branches, even a few workers relay for each other.
+  World(Index workers, std::uint64_t seed, Index racks = 0, Index branches = 2);
 
   Store store;
   Machines machines{store};
+  Tree tree;
   std::mt19937_64 random;
   double now = 0;
   double clock_offset = 1e9;           // of each new leader's date
@@ -70,8 +72,12 @@ class World {
   std::map<JobId, Seen> seen;
   void follow(const JobId& job);   // one that was submitted is followed anyway
   std::vector<std::string> notes;  // from every leader
-  Index largest_orders = 0;        // in bytes, if `weighs_orders`
-  bool weighs_orders = false;
+  // To and from the leaders, while they have a share.
+  struct Traffic {
+    Index messages = 0;
+    Index bytes = 0;
+  };
+  Traffic heard, said;
 
  private:
   struct Seat {
@@ -82,10 +88,10 @@ class World {
     std::optional<Batch> batch;
     double apply_at = 0;
     bool applied = false;
-    std::multimap<double, Heartbeat> inbox;
-    std::deque<std::pair<NodeName, Orders>> outbox;
-    double seconds_in_hand = 0;             // of processor time, in this tick; a debt if negative
-    std::map<NodeName, std::string> boots;  // of the process at the other end of each link
+    std::multimap<double, Summary> inbox;
+    std::deque<std::pair<NodeName, Bulletin>> outbox;
+    double seconds_in_hand = 0;            // of processor time, in this tick; a debt if negative
+    std::map<NodeName, Digest> processes;  // at the other end of each link
   };
   struct Link {
     Index term = 0;  // of the leader that the worker talks to
@@ -104,18 +110,20 @@ class World {
   void elect();
   void serve(Seat& seat);
   void take_output(Seat& seat);
-  void send_orders(Seat& seat);
-  void charge(Seat& seat, const auto& message) const;
+  void send_bulletins(Seat& seat);
+  void call_leader(const Machine& machine, Summary summary);
+  void charge(Seat& seat, Traffic& traffic, const auto& message, Index reports);
+  void check_bulletin(const Bulletin& bulletin);
   void check_assignment(const Assignment& assignment);
   void exchange_messages();
   void poll();
   void look_for_lost_saves();
 
+  Index branches_;
   Index term_ = 0;
   double elect_at_ = 0;
   std::list<Seat> seats_;
   std::map<NodeName, Link> links_;
-  std::multimap<double, std::tuple<NodeName, std::string, Orders>> orders_;
   std::map<Index, Sent> requests_;
   std::set<JobId> deletable_;
   std::set<AttemptId> assigned_;

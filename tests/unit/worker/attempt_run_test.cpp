@@ -113,12 +113,7 @@ TEST_F(AttemptRunTest, TellsOfWrongBitsAtOnceSinceTheLeaderTakesNoRowWithThem) {
   start("errs");
   ASSERT_TRUE(await([&] { return !report.rows.empty(); }));
   EXPECT_TRUE(report.status.alarm);
-}
-
-TEST_F(AttemptRunTest, TellsOfWrongBitsInAPhaseThatEveryLeaderKnows) {
-  start("errs");
-  ASSERT_TRUE(await([&] { return report.status.alarm.has_value(); }));
-  EXPECT_EQ(report.status.phase, SolverPhase::crashed);
+  EXPECT_EQ(report.status.phase, SolverPhase::wrong_bits);
 }
 
 TEST_F(AttemptRunTest, RetriesAShardUntilItsHolderIsFoundAndForgetsItOnceSaved) {

@@ -16,6 +16,7 @@ class LeaderLineTest : public testing::Test {
     return eventually(
         [this] {
           inbox.run(Seconds(0.01));
+          line.tend();
           if (line.delay(false) <= 0) line.send({.inventory = inventory});
         },
         condition);
@@ -28,10 +29,10 @@ class LeaderLineTest : public testing::Test {
   Network network{kKey};
   TemporaryFolder folder;
   Witness witness{folder.path() / "testimony", kKey};
-  LeaderLine line{{{{.nodes = coordinators[0].address}, {.nodes = coordinators[1].address}}},
-                  network,
-                  inbox,
-                  witness,
+  SheetShelf shelf;
+  LeaderLine line{{.name = "worker"},
+                  {{{.nodes = coordinators[0].address}, {.nodes = coordinators[1].address}}},
+                  {network, inbox, witness, shelf},
                   [this](const Orders& orders, bool /*fresh*/) { terms.push_back(orders.term); }};
 };
 
@@ -88,7 +89,7 @@ class Inventories : public LeaderLineTest {
   }
 
   StandInCoordinator& leader = coordinators[0];
-  CoordinatorReply reply{.orders = Orders{.term = 1, .heartbeat_seconds = 0.1}};
+  CoordinatorReply reply{.bulletin = Bulletin{.common = {.term = 1, .heartbeat_seconds = 0.1}}};
 };
 
 TEST_F(Inventories, ALargeOneIsSentOnlyOnceToALeaderThatIsBehind) {
@@ -117,7 +118,7 @@ TEST_F(Inventories, ALargeOneIsSentAgainToAFollowerAndInANewEra) {
   ASSERT_TRUE(beat_until([&] { return line.term() == 1; }));
   beat(3);
   const int before = leader.inventories;
-  ++reply.orders->mark.era;
+  ++reply.bulletin->common.mark.era;
   leader.answer(reply);
   EXPECT_TRUE(sends(before + 1));
 }
@@ -132,7 +133,8 @@ TEST_F(Inventories, ASmallOneGoesWithEverySearch) {
 }
 
 TEST_F(LeaderLineTest, BeatsAsSeldomAsTheLeaderAsks) {
-  coordinators[0].answer(CoordinatorReply{.orders = Orders{.term = 1, .heartbeat_seconds = 600}});
+  coordinators[0].answer(
+      CoordinatorReply{.bulletin = Bulletin{.common = {.term = 1, .heartbeat_seconds = 600}}});
   ASSERT_TRUE(beat_until([&] { return line.term() == 1; }));
   EXPECT_GT(line.delay(false), 500);
   EXPECT_LT(line.delay(true), kHeartbeatSeconds);

@@ -6,7 +6,9 @@
 
 #include "base/inbox.hpp"
 #include "base/json.hpp"
-#include "cluster/protocol/heartbeat.hpp"
+#include "cluster/protocol/feed.hpp"
+#include "cluster/protocol/flat.hpp"
+#include "cluster/protocol/hello.hpp"
 #include "messages/link.hpp"
 
 namespace millrace {
@@ -32,11 +34,10 @@ class StandInCoordinator {
     network_.accept(std::move(listener), [this](const std::shared_ptr<Link>& link) {
       ++opened_links;
       link->start({.on_frame =
-                       [this, link](const Bytes& frame) {
-                         const std::lock_guard lock(mutex_);
-                         if (decode<Heartbeat>(frame).inventory) ++inventories;
-                         if (reply_) link->send(encode(*reply_));
-                         ++heartbeats;
+                       [this, link, feed = Feed(), is_first = true](const Bytes& frame) mutable {
+                         if (std::exchange(is_first, false))
+                           return link->send(answer_hello(frame).frame);
+                         hear(*link, feed, unflatten<Summary>(frame));
                        },
                    .on_close = [this](const std::string& /*why*/) { ++closed_links; }});
     });
@@ -46,7 +47,9 @@ class StandInCoordinator {
     const std::lock_guard lock(mutex_);
     reply_ = std::move(reply);
   }
-  void lead(Index term) { answer(CoordinatorReply{.orders = Orders{.term = term}}); }
+  void lead(Index term) {
+    answer(CoordinatorReply{.bulletin = Bulletin{.common = {.term = term}}});
+  }
 
   Address address{"127.0.0.1", 0};
   std::atomic<int> opened_links = 0;
@@ -55,6 +58,18 @@ class StandInCoordinator {
   std::atomic<int> inventories = 0;
 
  private:
+  void hear(Link& link, Feed& feed, const Summary& summary) {
+    const std::lock_guard lock(mutex_);
+    if (unflatten<Heartbeat>(summary.own_report()->body).inventory) ++inventories;
+    feed.hear(0, summary);
+    feed.acknowledge(summary.number);
+    if (std::optional<CoordinatorReply> reply = reply_) {
+      if (reply->bulletin) reply->bulletin = feed.next(0, reply_->bulletin->common, {});
+      link.send(flatten(*reply));
+    }
+    ++heartbeats;
+  }
+
   std::mutex mutex_;
   std::optional<CoordinatorReply> reply_ = CoordinatorReply{};
   Network network_{kKey};

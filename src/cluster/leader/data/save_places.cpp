@@ -99,7 +99,7 @@ void place_saves(Cluster& cluster, Job& job) {
   Placements placements = in_flight ? place_again(cluster, job, nodes) : place_on(job, nodes);
   for (Rank rank; rank.value < std::ssize(job.placements); ++rank) {
     if (placements[rank.value] == job.placements[rank.value]) continue;
-    cluster.to_order.insert(placements[rank.value].owner);
+    ++job.placement_changes;
     for (auto& [step, save] : run.saves) {
       save.shards.erase(rank);
       save.records.erase(rank);

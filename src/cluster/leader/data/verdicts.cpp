@@ -12,10 +12,12 @@ constexpr double kSilenceCountsSeconds = 60;
 constexpr double kQuickRetrySeconds = 0.5;
 constexpr Index kQuickRetries = 3;
 
+// One that could run a check.
 bool has_rack_mate(const Cluster& cluster, const Worker& worker) {
   return std::ranges::any_of(cluster.workers, [&](const auto& entry) {
     const Worker& other = entry.second;
-    return &other != &worker && other.up() && other.info().rack == worker.info().rack;
+    return &other != &worker && other.up() && !other.is_hung &&
+           other.info().rack == worker.info().rack;
   });
 }
 

@@ -7,6 +7,7 @@
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/queue/making_way.hpp"
+#include "cluster/leader/queue/restarts.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -134,7 +135,11 @@ void serve_queue(Round& round) {
     const Index least = takes_fewer
                             ? job.spec().fewest
                             : std::min(capacity, std::max(round.not_full, job.spec().fewest));
-    const Workers open = round.open_to(job, idle);
+    Workers open = round.open_to(job, idle);
+    // Otherwise it would stop just enough other jobs to fail on the same machine again.
+    if (Workers sound = without_offenders(round, job, open);
+        capacity - least >= std::ssize(open) - std::ssize(sound))
+      open = std::move(sound);
     if (const auto crew = crew_without(round, job, least, open, {})) {
       if (head != nullptr) mark_overtaken(round.cluster, *head);
       round.start(job, *crew, std::span(queue).first(next - 1));

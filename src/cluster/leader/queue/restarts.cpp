@@ -17,14 +17,6 @@
 namespace millrace::leader {
 namespace {
 
-// Machines that keep failing are left out once they have cost the job two attempts in a row.
-Workers without_offenders(const Round& round, const Job& job, Workers workers) {
-  if (job.setbacks >= 2)
-    std::erase_if(workers,
-                  [&](Worker* worker) { return is_repeat_offender(round.cluster, *worker); });
-  return workers;
-}
-
 // A machine that has only crashed is a better choice than one whose numbers are in question.
 Workers without_suspects(const Job& job, Workers workers) {
   std::erase_if(workers, [&](Worker* worker) { return is_suspect(job, worker->name(), false); });
@@ -37,6 +29,13 @@ bool has_rivals(const Round& round, const Job& job) {
 }
 
 }  // namespace
+
+Workers without_offenders(const Round& round, const Job& job, Workers workers) {
+  if (job.setbacks >= 2)
+    std::erase_if(workers,
+                  [&](Worker* worker) { return is_repeat_offender(round.cluster, *worker); });
+  return workers;
+}
 
 bool can_begin(Round& round, Job& job) {
   if (job.retry_at > round.cluster.now) return false;

@@ -16,4 +16,7 @@ bool restart(Round& round, Job& job);
 // does wait for a rebuild of its save.
 void catch_up_to_pause(Round& round, Job& job);
 
+// Machines that keep failing are left out once they have cost the job two attempts in a row.
+Workers without_offenders(const Round& round, const Job& job, Workers workers);
+
 }  // namespace millrace::leader

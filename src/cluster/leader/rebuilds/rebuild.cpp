@@ -6,6 +6,7 @@
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/rebuilds/plan.hpp"
 #include "cluster/leader/state/events.hpp"
@@ -194,6 +195,13 @@ void halt_if_stranded(Cluster& cluster, Job& job, bool is_stranded) {
     halt(cluster, job, Phase::halted, "it has finished, and its last save is being computed again");
 }
 
+// Its capacity counts full disks too, since room often returns.
+bool has_disks_for(const Cluster& cluster, const Job& rebuild) {
+  return rebuild.spec().fewest <= std::ranges::count_if(cluster.workers, [](const auto& entry) {
+           return entry.second.is_healthy() && !is_full(entry.second);
+         });
+}
+
 void tend(Cluster& cluster, Job& job, Job* rebuild) {
   const std::optional<Datasets> lost = lost_datasets_of(cluster, job);
   if (!lost) return;
@@ -230,10 +238,11 @@ void tend(Cluster& cluster, Job& job, Job* rebuild) {
   loss.can_be_rebuilt = obstacle == nullptr || (rebuild != nullptr && rebuild->run);
   // Nobody waits long for machines, nor for free workers while the last save can be had.
   const bool is_imminent = cluster.now - *loss.since < kLeastWaitForOutputSeconds + kStartSeconds;
-  const bool is_under_way = rebuild != nullptr && (rebuild->life().has_workers() ||
-                                                   (lacks_save && rebuild->capacity > 0 &&
-                                                    rebuild->life().is(Phase::queued) &&
-                                                    !why_stranded(cluster, *rebuild)));
+  const bool is_under_way =
+      rebuild != nullptr &&
+      (rebuild->life().has_workers() ||
+       (lacks_save && rebuild->capacity > 0 && rebuild->life().is(Phase::queued) &&
+        has_disks_for(cluster, *rebuild) && !why_stranded(cluster, *rebuild)));
   const bool is_fetching = !job.keeping.wanted.empty() && job.keeping.fetches.failures == 0;
   loss.is_worth_waiting_for = loss.can_be_rebuilt && (is_imminent || is_under_way || is_fetching);
   loss.warning = awaits_fetch ? name_of(job, *lost->back()) +

@@ -82,10 +82,7 @@ bool note_user_change(Cluster& cluster, const Request& request) {
   if (!is_known && request.body.at("is_made")) {
     cluster.ledger.user_change_turn = cluster.turn();
     add_mark(cluster.ledger.user_changes, mark_of(request));
-    if (request.body.at("revokes")) {
-      ++cluster.ledger.revocations;
-      for (const auto& [name, worker] : cluster.workers) cluster.to_order.insert(name);
-    }
+    if (request.body.at("revokes")) ++cluster.ledger.revocations;
     cluster.touch(Singleton::ledger);
   }
   return is_known;

@@ -142,13 +142,13 @@ void judge(Cluster& cluster, Job& job) {
 Worker* find_deaf_member(Cluster& cluster, Job& job) {
   LiveAttempt& run = *job.run;
   Worker& first = worker_at(cluster, job, Rank(0));
-  if (first.heard_at - run.heeded_at > kDeafSeconds) return &first;
-  if (run.all_started || cluster.now - run.began < kDeafSeconds) return nullptr;
+  if (first.heard_at - std::max(run.heeded_at, run.told_at) > kDeafSeconds) return &first;
+  if (run.all_started || cluster.now - run.told_at < kDeafSeconds) return nullptr;
   bool all_started = true;
   for (const Member& member : job.members()) {
     Worker& worker = cluster.workers.at(member.name);
     if (worker.running == worker.claim->id) continue;
-    if (worker.heard_at - run.began > kDeafSeconds) return &worker;
+    if (worker.heard_at - run.told_at > kDeafSeconds) return &worker;
     all_started = false;
   }
   run.all_started = all_started;
@@ -180,13 +180,16 @@ void lose_member(Cluster& cluster, const Worker& worker, const std::string& how)
   fail_attempt(cluster, *job, fmt::format("it lost {}: {}", worker.name(), how));
 }
 
+// A new realisation takes steps before it shows any.
+void note_step(const Cluster& cluster, LiveAttempt& run, const SolverStatus& known, Step step) {
+  if (known.phase == SolverPhase::starting && step > known.step) run.advanced_at = cluster.now;
+}
+
 void take_status(Cluster& cluster, Job& job, Rank rank, const SolverStatus& status) {
   LiveAttempt& run = *job.run;
   SolverStatus& known = run.statuses[rank.value];
-  // A new realisation takes steps before it shows any.
-  if (status.phase != known.phase ||
-      (status.phase == SolverPhase::starting && status.step > known.step))
-    run.advanced_at = cluster.now;
+  if (status.phase != known.phase) run.advanced_at = cluster.now;
+  note_step(cluster, run, known, status.step);
   known = status;
   if (status.alarm) return take_alarm(cluster, job, status);
 

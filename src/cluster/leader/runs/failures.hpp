@@ -9,6 +9,8 @@ namespace millrace::leader {
 void lose_member(Cluster& cluster, const Worker& worker, const std::string& how);
 
 // Takes in one rank's status. It may end the attempt.
+// For a rank that was as `known`, and has reached that step.
+void note_step(const Cluster& cluster, LiveAttempt& run, const SolverStatus& known, Step step);
 void take_status(Cluster& cluster, Job& job, Rank rank, const SolverStatus& status);
 
 // Ends the attempt if solvers have reported trouble, or if it has stalled.

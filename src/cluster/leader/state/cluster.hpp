@@ -23,9 +23,9 @@ struct Claim {
 
 struct Worker {
   WorkerRecord record;
-  bool heard = false;   // by this leader; until then it is presumed to be as the record says
-  double heard_at = 0;  // or when this leader began
-  std::optional<RightsReport> rights;
+  bool heard = false;    // by this leader; until then it is presumed to be as the record says
+  double heard_at = 0;   // or when this leader began
+  Index rights_era = 0;  // as it last reported
   double down_at = kLongAgo;
   std::optional<Index> free_disk_bytes;
   std::optional<Index> stored_disk_bytes;
@@ -122,6 +122,7 @@ struct LiveAttempt {
   std::vector<Worker*> members;  // by rank
   double began = 0;
   double advanced_at = 0;
+  double told_at = std::numeric_limits<double>::infinity();  // when its sheet first left
   double heeded_at = 0;  // when rank 0 last showed that it hears the leader
   bool all_started = false;
   std::vector<SolverStatus> statuses;  // by rank
@@ -200,6 +201,7 @@ struct Job {
   Log log;
   std::optional<LiveAttempt> run;     // while next.progress.life.is_live()
   std::vector<Placement> placements;  // of each rank's new shards
+  Index placement_changes = 0;
 
   std::vector<Event> events;
   double events_due = std::numeric_limits<double>::infinity();  // to be stored

@@ -1,0 +1,195 @@
+#!/usr/bin/env python3
+"""Takes a job on thousands of simulated workers through its life, and measures the leader.
+
+    ninja -C build millrace simulated_workers
+    sudo taskset -c 0-7 benchmarks/coordinator/control_plane.py 10000
+
+There are 4% spares, and racks of 20. Each coordinator has one core, with its etcd. The workers have
+all but the leader's. It runs in namespaces of its own, and prints a line of JSON for each phase.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from simulated_cluster import COORDINATORS, MOST_IN_A_PROCESS, SimulatedCluster, wait_for
+
+ROOT = Path(__file__).resolve().parents[2]
+PHASES = ["save", "stepping", "crash", "rack", "silence", "slow_leader", "new_leader", "cold_start"]
+
+
+def groups_of(ranks: int) -> dict[str, range]:
+    """Those that are to be lost have processes of their own. They join first, so are relays."""
+    groups = {"rack": range(20), "crash": range(20, 21), "slow_leader": range(21, 22),
+              "silence": range(22, 23)}
+    total = ranks + max(ranks // 25, 24)
+    size = min(MOST_IN_A_PROCESS, total // 4 + 1)
+    return groups | {f"from-{first}": range(first, min(first + size, total))
+                     for first in range(23, total, size)}
+
+
+def case_for(ranks: int) -> str:
+    """The shipped case, in a box that is narrowed to keep each rank's share."""
+    text = (ROOT / "cases/retau10000.toml").read_text()
+    narrowing = 1 << ((10000 // ranks).bit_length() - 1)
+    text = re.sub(r"(?m)^(size = .*, )([\d.]+)]",
+                  lambda m: f"{m[1]}{float(m[2]) / narrowing}]", text)
+    text = re.sub(r"(?m)^(cells = .*, )(\d+)]", lambda m: f"{m[1]}{int(m[2]) // narrowing}]", text)
+    return text.replace("workers = 10000", f"workers = {ranks}\nmin_workers = {ranks}")
+
+
+class Life:
+    def __init__(self, build: Path, root: Path, ranks: int) -> None:
+        self.groups = groups_of(ranks)
+        self.cluster = cluster = SimulatedCluster(build, root, self.groups)
+        cluster.start(*COORDINATORS)
+        wait_for(lambda: cluster.ask("/v1/nodes"), 0.1)
+        with self.measured("join"):
+            cluster.start(*self.groups)
+            self.wait_for_all()
+        with self.measured("start") as figures:
+            self.job = cluster.ask("/v1/jobs", {"case": case_for(ranks)})["job"]
+            self.wait_for_attempt(1, figures)
+
+    @contextlib.contextmanager
+    def measured(self, phase: str) -> Iterator[dict[str, Any]]:
+        cluster = self.cluster
+        sent, terms, used = cluster.bytes_sent(), cluster.terms(), cluster.processor_seconds()
+        figures: dict[str, Any] = {"phase": phase}
+        self.began = time.monotonic()
+        yield figures
+        figures["seconds"] = time.monotonic() - self.began
+        pid = cluster.processes[cluster.leader].pid
+        figures["leaders_seconds"] = cluster.processor_seconds()[pid] - used.get(pid, 0)
+        figures["sent_MB"] = sum(
+            count - sent.get(peer, 0) for peer, count in cluster.bytes_sent().items()) / 1e6
+        figures |= {"memory_MB": cluster.leaders_megabytes("VmRSS"),
+                    "peak_MB": cluster.leaders_megabytes("VmHWM"),
+                    "new_terms": cluster.terms() - terms}
+        print(json.dumps({name: round(value, 2) if isinstance(value, float) else value
+                          for name, value in figures.items()}), flush=True)
+
+    def status(self) -> Any:
+        return wait_for(lambda: self.cluster.ask(f"/v1/jobs/{self.job}"), 0.05)
+
+    def wait_for_all(self) -> None:
+        total = sum(len(self.groups.get(name, ())) for name in self.cluster.processes)
+        wait_for(lambda: total == sum(node["state"] in ("idle", "busy")
+                                      for node in self.cluster.ask("/v1/nodes") or []), 1)
+
+    def wait_for_attempt(self, attempt: int, figures: dict[str, Any]) -> None:
+        """It watches the workers' gauges, since questions would cost the leader time."""
+        gauges = self.cluster.gauges
+        wait_for(lambda: gauges().attempt >= attempt)
+        figures["all_ordered_after"] = gauges().ordered_at - self.began
+        wait_for(lambda: gauges().logged_at > gauges().ordered_at)
+        figures["attempts"] = gauges().attempt - attempt + 1
+
+    def settle(self) -> None:
+        wait_for(lambda: (self.status()["protection"] or {"workers": 3})["workers"] == 3, 1)
+        time.sleep(3)
+
+    def lose(self, group: str, how: signal.Signals = signal.SIGKILL) -> None:
+        attempt = self.cluster.gauges().attempt
+        with self.measured(group) as figures:
+            self.cluster.processes[group].send_signal(how)
+            self.wait_for_attempt(attempt + 1, figures)
+        self.cluster.kill(group)
+
+    def save(self) -> None:
+        for _ in range(2):
+            with self.measured("save") as figures:
+                self.cluster.ask_for_a_save()
+                wait_for(lambda: self.cluster.gauges().committed_at > self.began)
+                gauges = self.cluster.gauges()
+                figures["last_shard_to_commit"] = gauges.committed_at - gauges.last_shard_at
+                time.sleep(3)  # while the one before is deleted
+
+    def stepping(self) -> None:
+        with self.measured("stepping"):
+            time.sleep(20)
+
+    def crash(self) -> None:
+        self.lose("crash")
+
+    def rack(self) -> None:
+        self.lose("rack")
+
+    def silence(self) -> None:
+        """No solver misses it here, so this is also the time to notice an idle worker's loss."""
+        self.lose("silence", signal.SIGSTOP)
+
+    def slow_leader(self) -> None:
+        """A crash, while the leader runs for a tenth of the time."""
+        leader, over = self.cluster.processes[self.cluster.leader], threading.Event()
+
+        def hold_back() -> None:
+            while not over.wait(0.01):
+                leader.send_signal(signal.SIGSTOP)
+                time.sleep(0.09)
+                leader.send_signal(signal.SIGCONT)
+
+        threading.Thread(target=hold_back, daemon=True).start()
+        time.sleep(3)
+        self.lose("slow_leader")
+        time.sleep(25)  # in which it might yet blame somebody
+        over.set()
+
+    def new_leader(self) -> None:
+        old = self.cluster.leader
+        with self.measured("new_leader") as figures:
+            self.cluster.kill(old)
+            self.status()
+            answered = time.monotonic()
+            figures["answers_after"] = answered - self.began
+            wait_for(lambda: self.cluster.gauges().logged_at > answered)
+        self.cluster.start(old)
+        self.wait_for_all()
+
+    def cold_start(self) -> None:
+        attempt = self.cluster.gauges().attempt
+        self.cluster.kill(*self.cluster.processes)
+        with self.measured("cold_start") as figures:
+            self.cluster.start(*COORDINATORS, *self.groups)
+            self.status()
+            figures["answers_after"] = time.monotonic() - self.began
+            self.wait_for_attempt(attempt + 1, figures)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("ranks", type=int, help="from 100 to 10000")
+    parser.add_argument("--build", type=Path, default=ROOT / "build")
+    parser.add_argument("--phases", nargs="+", choices=PHASES, default=PHASES)
+    parser.add_argument("--keep", type=Path, help="a new folder, for the data and the logs")
+    options = parser.parse_args()
+    if os.getpid() != 1:
+        os.execvp("unshare", ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc",
+                              sys.executable, *sys.argv])
+    subprocess.run("ip link set lo up && ip route add local 10.99.0.0/16 dev lo",
+                   shell=True, check=True)
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
+        root = options.keep or Path(scratch)
+        root.mkdir(exist_ok=not options.keep)
+        life = Life(options.build, root, options.ranks)
+        for phase in options.phases:
+            life.settle()
+            getattr(life, phase)()
+        print(json.dumps({"attempts": [each["cause"] for each in life.status()["history"]]}))
+        life.cluster.kill(*life.cluster.processes)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,72 @@
+# A job sheet, a tree of workers, and leases
+
+## The problem
+
+The leader spoke to every worker by itself. Each heartbeat restated 1.3 kB through a tree of JSON, and each rank's
+assignment was 43 kB, found by a pass over the whole manifest. A study of 0.3.0 (689df3fb) with simulated workers found
+that at 10,000 the leader took 54% of a core while the job stepped, sent 520 MB for one crash, and with one core never
+recovered: it blamed workers whose assignments had yet to leave.
+
+The simulation could not show that, since its leader was infinitely fast. The commit "Charge the leader's own time in its
+simulation" gives it a share of a core, at 40 µs a message and 25 ns a byte. One crash among 960 workers then made, in 240 s:
+
+| Share of a core | 0.1 | 0.06 | 0.04 | 0.02 |
+| --- | --- | --- | --- | --- |
+| Attempts after the crash | 9 | 7 | 3 | 2 |
+| The job at the end | paused | paused | paused | recovering |
+
+The machines that were blamed had the last names, as in the study. The cause that was shown differs: modelled solvers give
+up on a missing peer before the leader calls it deaf.
+
+## The design
+
+The leader's logic still takes a `Heartbeat` for each worker, and a worker still obeys `Orders`. Only the way between is new.
+
+| Part | Holds | Goes to | Changes |
+| --- | --- | --- | --- |
+| The *sheet* | The case, layout and attempt; the save's header; the shards that all ranks read; every rank's address | All of a job's workers and spares | By pages. A recovery changes the head and one page of 64 addresses |
+| A *post* | One worker's ranks, its holders, and the shards that it would read | That worker | At each save, and when its holders do |
+| A *letter* | Repairs, deletions, the worker's relay, rank 0's directive | That worker | When any of those does |
+| `Common` | The term, the mark, the era of rights | Everybody | With every answer |
+
+The sheet and the posts always describe the latest save, so most of a recovery's bytes have been sent before it.
+
+All workers form one tree with 16 branches, as a heap in the order of their arrival. Reports go up in *summaries*. What is
+for one worker goes back by the path of its latest report, so no relay needs to know the tree. `TreeNode`, `Relay`,
+`OwnOrders`, `Feed` and `Dispatcher` do no I/O, and are the same in a worker, the simulation and the benchmark.
+
+Four rules make it safe.
+
+1. **An answer comes from the leader, never from a relay.** A relay acknowledges a summary only once its own, which
+   carried that one, has been acknowledged. So a client's right still ends 12 s after a heartbeat that the leader has heard.
+2. **After any doubt, a worker starts a new session,** and so do all below it. It says what it holds, and heeds nothing until
+   the leader has heard that. So it never sees a sheet without its post, or orders older than those that it has obeyed.
+3. **A worker joins, returns and testifies only on its own link.** That link stays open, so a crash is noticed as before,
+   and a report that a frozen relay has held up revives nobody.
+4. **Silence in the tree leads to the leader, not to a verdict.** A worker leaves a silent relay after 1 s, and the leader
+   summons one that is 2 s overdue. The limits for a loss are unchanged.
+
+A *lease* replaces a heartbeat whose lasting part the leader has acknowledged. The encoding has no names, and finds a
+record's members by structured bindings, so a new member travels without being listed anywhere.
+
+## Options that were not built
+
+These lost by arithmetic, and were not measured.
+
+| Option | Why not |
+| --- | --- |
+| The whole manifest on the sheet | Even by node numbers it is over 1 MB for each of 10,000 workers, and 80 kB of checksums change at every save |
+| A tree for each job | Idle holders need one too, and it would be built again at every attempt, which is when it is needed |
+| Summaries that merge, with a histogram and the slowest 16 | The rule for stragglers replays every rank's times, and a commit needs every shard. It is the packets that cost most, so relays only gather. The leader's work therefore stays in proportion to the workers |
+| A lease straight to the leader every 30 s | Rights last 12 s, and an idle holder's loss must be noticed in 21 s. At 4 s, direct leases alone cost 10% of a core |
+| Relays that derive their leaves' assignments | 500 MB at each recovery, only moved down a level |
+| Relays that remember what their workers hold, and speak for them after a change of path | A frozen relay that wakes would send a worker's mail down a dead path. Having all below report again costs one small lease each |
+
+## Wrong guesses
+
+- I took links to lose nothing, and acknowledged summaries by their highest number. The simulation drops single messages.
+  A worker then trusted a session of which the leader had never heard, found no sheet, ended its solver and started the rank
+  twice. A summary now names the one before it.
+- I thought that the leader's check for old records needed only a worker's first heartbeats. It also counts a witness as
+  gone when it falls silent, so leases had to reach it.
+- The case's page was sent again at every recovery, because an empty list of step sizes still named its first step.

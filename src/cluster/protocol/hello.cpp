@@ -1,0 +1,37 @@
+#include "cluster/protocol/hello.hpp"
+
+#include "base/json.hpp"
+
+namespace millrace::inline protocol {
+namespace {
+
+Index protocol_in(ByteView frame) { return parse_cbor(frame).value("protocol", Index{1}); }
+
+std::string mismatch(Index workers, Index coordinators) {
+  return fmt::format(
+      "this worker speaks protocol {}, and a coordinator speaks protocol {}, so they cannot work "
+      "together. Install the newer millrace on the {}; docs/upgrading.md has the steps",
+      workers, coordinators, workers < coordinators ? "worker" : "coordinators");
+}
+
+}  // namespace
+
+// A leader of protocol 1 takes it for a heartbeat, and answers a stranger only if its mark is old.
+Bytes workers_hello() {
+  return encode(Json{{"protocol", kProtocolVersion}, {"testimony", {{"mark", {{"era", -1}}}}}});
+}
+
+HelloAnswer answer_hello(ByteView hello) {
+  const Index workers = protocol_in(hello);
+  Json answer{{"protocol", kProtocolVersion}};
+  if (workers != kProtocolVersion) answer["refusal"] = mismatch(workers, kProtocolVersion);
+  return {workers == kProtocolVersion, encode(answer)};
+}
+
+std::optional<std::string> refusal_in(ByteView answer) {
+  const Index coordinators = protocol_in(answer);
+  if (coordinators == kProtocolVersion) return std::nullopt;
+  return mismatch(kProtocolVersion, coordinators);
+}
+
+}  // namespace millrace::inline protocol

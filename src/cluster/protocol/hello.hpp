@@ -1,0 +1,27 @@
+// The first frame each way between a worker and a coordinator. It is CBOR in every release, so that
+// nodes which cannot work together can still say why.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/bytes.hpp"
+#include "base/numbers.hpp"
+
+namespace millrace::inline protocol {
+
+// Nodes talk only if theirs are equal. Releases up to 0.3.0 name none, and count as 1.
+inline constexpr Index kProtocolVersion = 2;
+
+Bytes workers_hello();
+
+struct HelloAnswer {
+  bool is_welcome = false;
+  Bytes frame;
+};
+HelloAnswer answer_hello(ByteView hello);
+
+// Why the worker must end, if a coordinator's answer means that it must.
+std::optional<std::string> refusal_in(ByteView answer);
+
+}  // namespace millrace::inline protocol

@@ -1,0 +1,88 @@
+// A worker's place in the tree: its session with its parent, its own orders, and its relay for
+// those below. It does no I/O and has no clock of its own, so simulated workers run it too.
+//
+// The tree only hastens. At any doubt a worker turns to the leader, and takes those below with it.
+#pragma once
+
+#include "cluster/worker/own_orders.hpp"
+#include "cluster/worker/relay.hpp"
+
+namespace millrace::inline worker {
+
+// A worker looks for another leader if its own owes it an answer for this many heartbeats.
+inline constexpr double kSearchAfterPeriods = 1.5;
+
+class TreeNode {
+ public:
+  TreeNode(const WorkerInfo& info, SheetShelf& shelf);
+
+  // Where its summaries go. Nothing stands for the leader, or for all coordinators in a search.
+  const std::optional<Address>& parent() const { return parent_; }
+  const Common& common() const { return common_; }
+  Index session() const { return session_; }
+  Relay& relay() { return relay_; }
+
+  // A new session waits for its first heartbeat.
+  bool needs_heartbeat() const { return !has_begun_; }
+  // A relay is given one at a time.
+  bool may_beat() const { return !parent_ || unanswered_.empty(); }
+  // True once after a heartbeat with an inventory may have been lost.
+  bool take_lost_inventory() { return std::exchange(has_lost_inventory_, false); }
+  // True once after it has left a relay for want of the leader itself.
+  bool take_doubt() { return std::exchange(doubts_leader_, false); }
+
+  // Sends a lease in its place, if that says as much.
+  Summary beat(double now, const Heartbeat& heartbeat, bool is_news);
+  // When `pass_up` should be called. Infinite if it has nothing to pass.
+  double reports_due() const;
+  Summary pass_up(double now);
+
+  // From any parent, past or present. Gives its orders if they may have changed.
+  std::optional<Orders> on_bulletin(double now, Bulletin bulletin);
+  // A few times a second, and after a bulletin. It may change its parent.
+  void tend(double now);
+  // Its link to its relay has closed.
+  void leave_relay(double now);
+  void begin_search() { restart(std::nullopt); }
+
+ private:
+  struct Sent {
+    Index number = 0;
+    double at = 0;
+    std::optional<Digest> steady_state;
+    bool has_inventory = false;
+  };
+
+  void restart(std::optional<Address> parent);
+  Summary next_summary(double now);
+  bool is_own(const Envelope& envelope) const;
+  bool must_call_leader(const Bulletin& bulletin) const;
+  std::optional<Orders> take_orders(double now, Bulletin bulletin);
+
+  NodeName name_;
+  Digest process_;
+  OwnOrders own_;
+  Relay relay_;
+  Common common_;
+  double rights_until_ = 0;
+  Index summaries_ = 0;
+
+  // Of the present session.
+  std::optional<Address> parent_;
+  Index session_ = 1;
+  bool has_begun_ = false;
+  Index bulletins_ = 0;
+  Index last_in_session_ = 0;    // the number of its last summary, if it sent that after an answer
+  std::deque<Sent> unanswered_;  // its own reports
+  // When its parent last spoke or was first owed a word. Nothing if every summary is answered.
+  std::optional<double> silent_since_;
+
+  std::optional<Digest> known_state_;  // the steady state that the leader has, if it has one
+  bool has_lost_inventory_ = false;
+  bool doubts_leader_ = false;
+  std::optional<Address> shunned_;  // the last relay that failed it
+  double shunned_until_ = 0;
+  double shunned_seconds_ = 0;
+};
+
+}  // namespace millrace::inline worker

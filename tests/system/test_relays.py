@@ -1,0 +1,108 @@
+"""Workers that relay for others are killed, frozen and cut off during saves and recoveries.
+
+MILLRACE_WORKERS=1000 pytest -s tests/system/test_relays.py runs it at full size, which needs about
+20 GB of memory and 18,000 threads.
+"""
+
+import json
+import math
+import os
+import re
+import signal
+import subprocess
+import time
+
+import h5py
+import numpy as np
+
+from cluster import read_rows, wait_until
+
+WORKERS = int(os.environ.get("MILLRACE_WORKERS", 11))
+SIDE = math.isqrt(WORKERS - 2)
+PATIENCE = 120 + WORKERS
+
+
+def relays_of(cluster):
+    """The living workers that relay for others, by their logs. The busiest come first."""
+    found = []
+    for node in cluster.nodes(role="worker"):
+        log = (cluster.folder / "logs" / f"{node['name']}.log").read_text()
+        below = log.count("relaying for") - 2 * log.count("no longer relaying for")
+        if below > 0 and node["state"] in ("idle", "busy"):
+            found.append((-below, node["name"], node))
+    return [node for _, _, node in sorted(found)]
+
+
+def mesh_port(worker):
+    sockets = subprocess.check_output(["ss", "-ltnpH"], text=True)
+    ports = set(re.findall(rf":(\d+) .*pid={worker['pid']},", sockets))
+    (port,) = ports - {worker["address"].rpartition(":")[2]}
+    return port
+
+
+def test_faults_of_relays_change_no_bit_and_condemn_nobody_else(
+        start_cluster, case, library, tmp_path, monkeypatch):
+    monkeypatch.setenv("LD_PRELOAD", library("reject_ports"))
+    monkeypatch.setenv("REJECTED_PORTS", str(tmp_path / "rejected"))
+    cluster = start_cluster(workers=WORKERS)
+    if WORKERS < 100:
+        cluster.down()
+        settings = cluster.folder / "cluster.json"
+        settings.write_text(json.dumps(json.loads(settings.read_text()) | {"branches": 2}))
+        cluster.up()
+
+    def submit(steps):
+        """A save is in flight nearly all the time."""
+        return cluster.submit(case(
+            grid={"size": [6.283, 2, 3.142], "cells": [16, 4 * SIDE, 4 * SIDE], "stretch": 1.2},
+            time={"steps": steps}, checkpoint={"every_steps": 2},
+            resources={"layout": [SIDE, SIDE]}))
+
+    def save_anew(attempt):
+        begun = cluster.wait_for(job, lambda now: now["attempt"] >= attempt, PATIENCE)
+        return cluster.wait_for(job, lambda now: now["saved_step"] > begun["step"], PATIENCE)
+
+    def choose(**wanted):
+        return wait_until(lambda: [
+            node for node in relays_of(cluster)
+            if wanted.items() <= node.items() and node["name"] not in killed])[0]
+
+    def freeze(worker, meanwhile):
+        os.kill(worker["pid"], signal.SIGSTOP)
+        meanwhile()
+        time.sleep(4)
+        os.kill(worker["pid"], signal.SIGCONT)
+
+    def cut_off(worker, meanwhile):
+        """From those below it, until they have all turned away."""
+        ports = tmp_path / "ports"
+        ports.write_text(mesh_port(worker))
+        rejected = ports.rename(tmp_path / f"rejected.{worker['pid']}")
+        meanwhile()
+        wait_until(lambda: worker["name"] not in [node["name"] for node in relays_of(cluster)])
+        rejected.unlink()
+
+    killed = []
+    job = submit(10**9)
+    save_anew(1)
+    for fault in freeze, cut_off:
+        fault(choose(), lambda: None)
+        assert save_anew(1)["attempt"] == 1 + len(killed)
+        victim = choose(job=job)
+        killed.append(victim["name"])
+        fault(choose(), lambda: cluster.kill(victim))
+        status = save_anew(1 + len(killed))
+    causes = [attempt["cause"] for attempt in status["history"][1:]]
+    assert [re.findall(r"worker-\d+", cause) for cause in causes] == [[name] for name in killed]
+    assert sorted(node["name"] for node in cluster.nodes(state="down")) == sorted(killed)
+
+    cluster.command("pause", job)
+    steps = cluster.wait_for(job, "paused", PATIENCE)["step"]
+    faulted = cluster.export(job, tmp_path / "faulted")
+    calm = submit(steps)
+    cluster.wait_for(calm, timeout=2 * PATIENCE)
+    undisturbed = cluster.export(calm, tmp_path / "calm")
+    print(f"steps compared on {SIDE * SIDE} ranks: {steps}")
+    assert len(read_rows(faulted)) == steps and read_rows(faulted) == read_rows(undisturbed)
+    with h5py.File(faulted / "final.h5") as one, h5py.File(undisturbed / "final.h5") as other:
+        assert all(np.array_equal(one[name], other[name]) for name in "uvwp")
