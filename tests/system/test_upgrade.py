@@ -1,7 +1,7 @@
-"""The manual's rolling upgrade, under a running job.
+"""The manual's two ways to upgrade.
 
-It starts from a copy of this build that counts as another. To start from a release instead, name
-its program in MILLRACE_EARLIER.
+They start from a copy of this build that counts as another. To start from a release of an earlier
+protocol where that is allowed, name its program in MILLRACE_EARLIER.
 """
 
 import os
@@ -13,7 +13,7 @@ import pytest
 
 import cluster as driver
 from api import Api
-from cluster import is_first_release, living_processes, wait_until
+from cluster import living_processes, wait_until
 from nodes import Nodes
 
 
@@ -28,7 +28,7 @@ def test_a_rolling_upgrade_loses_no_step_and_recomputes_none(
     start_cluster, case, other_build, monkeypatch
 ):
     new = driver.BINARY
-    old = Path(os.environ.get("MILLRACE_EARLIER", other_build))
+    old = other_build
     monkeypatch.setattr(driver, "BINARY", old)
     cluster = start_cluster(workers=2, coordinators=3)
     job = cluster.submit(case(time={"steps": 10**8}, resources={"workers": 2}))
@@ -48,16 +48,11 @@ def test_a_rolling_upgrade_loses_no_step_and_recomputes_none(
     assert listing.count(old_build) == 2 and listing.count(new_build) == 3
     assert new_build in subprocess.check_output([new, "--version"], text=True)
 
-    must_pause = is_first_release(old)
-    if must_pause:
-        cluster.command("pause", job)
     shown = cluster.status(job)["step"]
     stop(cluster, *cluster.nodes(role="worker"))
     stopped = cluster.status(job)
     assert stopped["saved_step"] == stopped["step"] >= shown
     cluster.up()
-    if must_pause:
-        cluster.command("resume", job)
     after = cluster.wait_for(job, lambda status: status["step"] > stopped["step"] + 100)
     assert (after["build"], after["workers"]) == (new_build, 2)
     assert after["history"][-1]["from_step"] == stopped["step"]
@@ -67,17 +62,21 @@ def test_a_rolling_upgrade_loses_no_step_and_recomputes_none(
     assert len(rows) == cluster.status(job)["step"]
 
 
-def test_the_new_program_pauses_a_job_of_the_old_cluster(
+def test_a_job_that_is_paused_for_an_upgrade_goes_on_from_that_step(
     start_cluster, case, other_build, monkeypatch
 ):
     with monkeypatch.context() as patch:
         patch.setattr(driver, "BINARY", Path(os.environ.get("MILLRACE_EARLIER", other_build)))
-        cluster = start_cluster(workers=1)
-        job = cluster.submit(case(time={"steps": 10**8}))
+        cluster = start_cluster(workers=2)
+        job = cluster.submit(case(time={"steps": 10**8}, resources={"workers": 2}))
         cluster.wait_for(job, lambda status: status["step"] > 0)
-    cluster.command("pause", job)
-    status = cluster.status(job)
-    assert (status["state"], status["saved_step"]) == ("paused", status["step"])
+        cluster.command("pause", job)
+        paused = cluster.status(job)
+        cluster.down()
+    cluster.up().command("resume", job)
+    after = cluster.wait_for(job, lambda status: status["step"] > paused["step"])
+    assert after["build"] != paused["build"] and not after["breaks"]
+    assert after["history"][-1]["from_step"] == paused["step"]
 
 
 @pytest.mark.parametrize("coordinators", [1, 3])
@@ -96,7 +95,7 @@ def test_an_upgrade_of_a_stopped_cluster_needs_no_administrator(
 def test_a_crash_at_each_stage_of_an_upgrade_loses_nothing(
     start_cluster, case, other_build, monkeypatch
 ):
-    new, old = driver.BINARY, Path(os.environ.get("MILLRACE_EARLIER", other_build))
+    new, old = driver.BINARY, other_build
     monkeypatch.setattr(driver, "BINARY", old)
     cluster = start_cluster(workers=4, coordinators=3)
     short = case("short.toml", resources={"workers": 1})
