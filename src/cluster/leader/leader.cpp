@@ -40,6 +40,7 @@ constexpr double kLongestGapSeconds = 1;
 constexpr double kLeastClockJumpSeconds = 0.5;
 constexpr double kRoundSeconds = 1;
 constexpr double kScheduleGapSeconds = 50e-6;  // for each worker and job
+constexpr double kSurveyGapSeconds = 50e-6;    // for each worker
 constexpr double kLedgerSeconds = 2;
 
 void take_report(Cluster& cluster, const Worker& worker, const AttemptReport& report) {
@@ -114,6 +115,7 @@ struct Leader::State {
   double called_at = 0;
   double charged_at = 0;
   double round_at = 0;
+  double survey_at = 0;
   double schedule_at = 0;
   double ledger_at = 0;
 
@@ -127,6 +129,14 @@ struct Leader::State {
       cluster.now += std::min(now - called_at, kLongestGapSeconds) / stretch;
     cluster.date = unix_offset + now;
     called_at = now;
+  }
+
+  // At every tick on a small cluster.
+  void survey_workers() {
+    survey_at = cluster.now + kSurveyGapSeconds * static_cast<double>(cluster.workers.size());
+    for (const Worker* worker : find_silent_workers(cluster))
+      lose_member(cluster, *worker, worker->note);
+    update_storage(cluster);
   }
 
   // What need not happen at every tick.
@@ -334,9 +344,7 @@ void Leader::on_tick(double now) {
   if (state_->timeline.is_behind()) return;
   Cluster& cluster = state_->cluster;
   charge_usage(cluster, cluster.now - std::exchange(state_->charged_at, cluster.now));
-  for (const Worker* worker : find_silent_workers(cluster))
-    lose_member(cluster, *worker, worker->note);
-  update_storage(cluster);
+  if (cluster.now >= state_->survey_at) state_->survey_workers();
   for (auto& [id, job] : cluster.jobs) {
     if (job.run) watch_takeover(cluster, job);
     if (job.run) watch_attempt(cluster, job);

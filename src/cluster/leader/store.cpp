@@ -101,11 +101,7 @@ void load(Cluster& cluster, const StoredState& stored) {
   if (const Bytes* ledger = find(stored.records, std::string(kLedgerKey)))
     cluster.ledger = unpack<Ledger>(*ledger);
   cluster.durable_next_job = cluster.ledger.next_job;
-  if (const Bytes* roster = find(stored.files, std::string(kRosterKey)))
-    for (WorkerRecord& record : unpack<std::vector<WorkerRecord>>(*roster)) {
-      if (record.slow_since == 0) record.slow.clear();  // earlier builds kept marks that had lapsed
-      cluster.workers[record.info.name].record = record;
-    }
+  load_roster(cluster, stored);
   update_storage(cluster);
   for (const auto& [name, bytes] : stored.files)
     if (name.starts_with(kDatasetPrefix)) adopt(cluster, unpack<DatasetRecord>(bytes));
@@ -158,9 +154,7 @@ bool BatchWriter::write(Singleton which, Batch& batch) {
         [this, next_job = cluster_.ledger.next_job] { cluster_.durable_next_job = next_job; });
   } else {
     cluster_.roster_due = std::numeric_limits<double>::infinity();
-    std::vector<WorkerRecord> roster;
-    for (const auto& [name, worker] : cluster_.workers) roster.push_back(worker.record);
-    batch.files[std::string(kRosterKey)] = pack(roster);
+    roster_.write(cluster_, batch);
   }
   return true;
 }

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "cluster/leader/roster.hpp"
 #include "cluster/leader/state/cluster.hpp"
 #include "cluster/leader/timeline.hpp"
 
@@ -33,6 +34,7 @@ class BatchWriter {
 
   Cluster& cluster_;
   Timeline& timeline_;
+  RosterWriter roster_;
   bool in_flight_ = false;
   std::vector<std::function<void()>> effects_;  // of that batch
   Index values_left_ = 0;

@@ -3,6 +3,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/roster.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -27,8 +28,8 @@ void Timeline::load(const StoredState& stored, Records records) {
   durable_ = written_;
   era_ = latest_era_ = written_.era;
   is_damaged_ = !stored.is_complete;
-  for (const std::string& key :
-       {kMarkKey, kPastKey, std::string(kLedgerKey), std::string(kRosterKey)})
+  for (const std::string& key : {kMarkKey, kPastKey, std::string(kLedgerKey),
+                                 std::string(kRosterKey), std::string(kRosterChangesKey)})
     if (stored.lost.contains(key)) is_damaged_ = true;
   if (is_damaged_) cluster_.notes.push_back(complaint());
   expected_ = std::ranges::count_if(cluster_.workers,

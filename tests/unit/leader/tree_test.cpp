@@ -105,6 +105,31 @@ TEST_F(Relays, WithoutFaultsAllHearOfARevocationAtOnce) {
   EXPECT_LE(world.run_until([&] { return !world.leader().honours_rights_before(era); }, 60), 0.5);
 }
 
+TEST(Roster, ALargeOneIsStoredAsChangesAndEachLeaderReadsTheSame) {
+  World world(100, 1);
+  const auto& files = world.store.state.files;
+  const auto after_a_new_leader = [&] {
+    world.replace_leader(0);
+    world.run_for(4);
+    return world.leader().workers();
+  };
+  for (Index i = 90; i < 93; ++i) world.ask("drain", world.machine(i).info.name);
+  const Bytes whole = files.at("roster");
+  world.crash(world.machine(7));
+  world.run_for(2);
+  EXPECT_EQ(files.at("roster"), whole);
+  EXPECT_LT(10 * files.at("roster-changes").size(), whole.size());
+  Json workers = after_a_new_leader();
+  EXPECT_EQ(workers[7]["state"], "down");
+  EXPECT_EQ(workers[92]["state"], "drained");
+
+  world.ask("drain", "w0092", {{"undo", true}});
+  ASSERT_EQ(world.ask("remove", "w0007").status, 200);
+  workers = after_a_new_leader();
+  EXPECT_EQ(workers.size(), 99);
+  EXPECT_EQ(workers[91]["state"], "idle");
+}
+
 TEST(Sources, AreWhatAPassOverTheWholeManifestGives) {
   const auto task_for = [](Index in_x, Index in_z, Index cells) {
     Case settings = small_case(in_x * in_z, 1);
