@@ -202,6 +202,19 @@ Protection weakest(const Protection& a, const Protection& b) {
   return {std::min(a.workers, b.workers), a.rack && b.rack};
 }
 
+std::vector<std::optional<Protection>> protection_if_whole(std::span<const ShardRecord> shards,
+                                                           std::span<const StorageNode> nodes) {
+  const Census census(nodes);
+  const auto is_present = [&](const NodeName& name) { return census.find(name) != kAbsent; };
+  std::vector<std::optional<Protection>> each;
+  for (const ShardRecord& shard : shards) {
+    const bool is_whole = is_present(shard.placement.owner) &&
+                          std::ranges::all_of(shard.placement.holders, is_present);
+    each.push_back(is_whole ? std::optional(protection_on(census, shard.placement)) : std::nullopt);
+  }
+  return each;
+}
+
 Protection protection_of(std::span<const Placement> placements,
                          std::span<const StorageNode> nodes) {
   if (placements.empty()) return {};

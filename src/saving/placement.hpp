@@ -44,6 +44,9 @@ Protection weakest(const Protection& a, const Protection& b);
 // The better of each part.
 Protection strongest(const Protection& a, const Protection& b);
 MILLRACE_HAS_JSON(Protection);
+// Of each shard. Nothing for one that has a place without one of `nodes`.
+std::vector<std::optional<Protection>> protection_if_whole(std::span<const ShardRecord> shards,
+                                                           std::span<const StorageNode> nodes);
 // The least over all the shards, counting only copies on `nodes`.
 Protection protection_of(std::span<const Placement> placements, std::span<const StorageNode> nodes);
 

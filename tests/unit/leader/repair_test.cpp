@@ -251,7 +251,7 @@ TEST(Repair, DamageThatIsReportedMeanwhileOutlastsItsVerdict) {
 
   leader::take_damage(cluster, std::array{Damage{{id, shard.rank}, "b", "it fails its checksum"}});
   leader::take_verdicts(cluster, runner, {1, {.sound = {"a", "b"}}}, {{"a", {}}, {"b", {}}});
-  EXPECT_TRUE(dataset.next.bad.contains({shard.rank, "b"}));
+  EXPECT_TRUE(dataset.next.copies.is_bad(shard.rank, "b"));
 }
 
 }  // namespace

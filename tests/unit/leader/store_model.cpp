@@ -113,9 +113,9 @@ bool Store::has_given_up(const DatasetId& id, const NodeName& node) const {
     return false;
   const auto record =
       leader::unpack<leader::DatasetRecord>(state.files.at(leader::dataset_key(id)));
-  return !record.former_holders.contains(node) &&
+  return !record.copies.is_former_holder(node) &&
          std::ranges::all_of(record.manifest.shards, [&](const auto& shard) {
-           return !copy_on(shard.placement, node) || record.bad.contains({shard.rank, node});
+           return !copy_on(shard.placement, node) || record.copies.is_bad(shard.rank, node);
          });
 }
 

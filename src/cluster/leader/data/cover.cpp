@@ -1,7 +1,5 @@
 #include "cluster/leader/data/cover.hpp"
 
-#include "cluster/leader/data/datasets.hpp"
-
 namespace millrace::leader {
 namespace {
 
@@ -19,14 +17,12 @@ Cover::Cover(const Cluster& cluster, const Protection& wanted) : wanted_(wanted)
 
 void Cover::add(const Dataset* dataset) {
   if (dataset == nullptr) return add(Placement{});
-  const std::vector<Placement> sound = sound_placements(dataset->next);
-  for (std::size_t place = 0; place < sound.size(); ++place) {
-    const std::set<NodeName>* const doubted =
-        find(dataset->unverified, dataset->next.manifest.shards[place].rank);
-    add(only_where(sound[place], [&](const NodeName& node) {
-      return up_.contains(node) && (doubted == nullptr || !doubted->contains(node));
+  const Copies& copies = dataset->next.copies;
+  for (const ShardRecord& shard : dataset->next.manifest.shards)
+    add(only_where(shard.placement, [&](const NodeName& node) {
+      return up_.contains(node) && !copies.is_bad(shard.rank, node) &&
+             !copies.is_unchecked(shard.rank, node);
     }));
-  }
 }
 
 void Cover::add(const Placement& shard) {

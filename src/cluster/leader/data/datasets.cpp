@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/json.hpp"
 #include "saving/rebuilding.hpp"
 
 namespace millrace::leader {
@@ -31,8 +32,7 @@ bool is_set_aside_on(const Cluster& cluster, const Dataset& dataset, const Worke
 bool is_dead(const Cluster& cluster, const DatasetId& id, const Worker& worker) {
   if (const Dataset* const dataset = find(cluster.datasets, id))
     return is_set_aside_on(cluster, *dataset, worker) &&
-           dataset->durable->bad == dataset->next.bad &&
-           dataset->durable->former_holders == dataset->next.former_holders;
+           Json(dataset->durable->copies) == Json(dataset->next.copies);
   if (cluster.lost_datasets.contains(id)) return false;
   // An upload's `attempt` is the term of the only leader that can make its dataset.
   if (id.kind == DatasetKind::upload)
@@ -65,17 +65,17 @@ void on_marked(Cluster& cluster, Dataset& dataset) {
 
 // The repairs in flight may have looked at the node's copies before what has just been heard.
 void question_copies(Dataset& dataset, const NodeName& node) {
-  for (const auto& [rank, repair] : dataset.repairs)
-    if (has_copy(find_shard(dataset.next.manifest, rank)->placement, node))
-      dataset.care[rank].questioned.insert(node);
+  for (const Rank rank : shards_on(dataset, node))
+    if (dataset.repairs.contains(rank)) dataset.care[rank].questioned.insert(node);
 }
 
 // Returns whether that is news of a copy that the manifest names.
 bool lose_copies(Cluster& cluster, Dataset& dataset, const NodeName& node) {
-  if (dataset.next.former_holders.erase(node) > 0) on_marked(cluster, dataset);
-  const std::size_t before = dataset.next.bad.size();
-  mark_copies_bad(dataset.next, node);
-  if (dataset.next.bad.size() == before) return false;
+  if (dataset.next.copies.drop_former_holder(node)) on_marked(cluster, dataset);
+  bool is_news = false;
+  for (const Rank rank : shards_on(dataset, node))
+    is_news |= dataset.next.copies.mark_bad(rank, node);
+  if (!is_news) return false;
   question_copies(dataset, node);
   on_marked(cluster, dataset);
   return true;
@@ -126,12 +126,12 @@ void adopt(Cluster& cluster, DatasetRecord record) {
   const double checked = record.checked;
   if (!record.lists_former_holders)
     for (const auto& [name, worker] : cluster.workers)
-      if (worker.record.down) record.former_holders.insert(name);
+      if (worker.record.down) record.copies.add_former_holder(name);
   Dataset& dataset = add_dataset(cluster, std::move(record));
   dataset.next.checked = checked;
   dataset.written_at = kLongAgo;
   on_durable(cluster, dataset, std::make_shared<const DatasetRecord>(dataset.next));
-  for (const NodeName& node : dataset.nodes)
+  for (const auto& [node, ranks] : dataset.nodes)
     if (const Worker* const worker = find(cluster.workers, node);
         worker != nullptr && worker->record.restarted > 0 && worker->record.restarted >= checked)
       doubt_copies(cluster, dataset, node);
@@ -144,12 +144,19 @@ void on_durable(Cluster& cluster, Dataset& dataset, std::shared_ptr<const Datase
   dataset.durable = std::move(record);
   dataset.changed_at = cluster.now;
   dataset.inspect_at = cluster.now;
-  std::erase_if(dataset.left_behind,
-                [&](const auto& entry) { return !has_moved(dataset, entry.first); });
+  const Manifest& manifest = dataset.durable->manifest;
+  std::erase_if(dataset.moved, [&](Rank rank) {
+    const ShardRecord* const stored = find_shard(manifest, rank);
+    return stored != nullptr &&
+           stored->placement == find_shard(dataset.next.manifest, rank)->placement;
+  });
+  dataset.next.copies.on_durable(dataset.moved);
+  dataset.protection_if_whole.clear();
   dataset.nodes.clear();
-  for (const ShardRecord& shard : dataset.durable->manifest.shards) {
-    dataset.nodes.insert(shard.placement.owner);
-    dataset.nodes.insert(shard.placement.holders.begin(), shard.placement.holders.end());
+  for (const ShardRecord& shard : manifest.shards) {
+    dataset.nodes[shard.placement.owner].push_back(shard.rank);
+    for (const NodeName& holder : shard.placement.holders)
+      dataset.nodes[holder].push_back(shard.rank);
   }
   dataset.nodes.erase("");
 }
@@ -244,7 +251,7 @@ std::set<NodeName> holders_of(const Cluster& cluster, const Dataset& dataset) {
   for (const Placement& placement : sound_placements(dataset.next))
     for (const NodeName& node : nodes_of(placement)) holders.insert(node);
   for (const auto& [name, worker] : cluster.workers)
-    if (dataset.next.former_holders.contains(name) || has_listed(worker, dataset.id()))
+    if (dataset.next.copies.is_former_holder(name) || has_listed(worker, dataset.id()))
       holders.insert(name);
   std::erase_if(holders, [&](const NodeName& node) { return !cluster.workers.contains(node); });
   return holders;
@@ -275,25 +282,26 @@ std::vector<DatasetId> dead_on(const Cluster& cluster, const Worker& worker) {
 void put_shard(Cluster& cluster, Dataset& dataset, const ShardRecord& shard) {
   std::vector<ShardRecord>& shards = dataset.next.manifest.shards;
   if (dataset.repairs.contains(shard.rank)) cancel_repair(cluster, dataset, shard.rank);
-  if (ShardRecord* const lost = find_shard(dataset.next.manifest, shard.rank))
+  if (ShardRecord* const lost = find_shard(dataset.next.manifest, shard.rank)) {
+    for (const NodeName& node : nodes_of(lost->placement))
+      dataset.next.copies.mark_replaced(shard.rank, node);
     *lost = shard;
-  else
+  } else {
     shards.insert(std::ranges::upper_bound(shards, shard.rank, {}, &ShardRecord::rank), shard);
-  std::set<ShardCopy>& bad = dataset.next.bad;
-  const auto first = bad.lower_bound({shard.rank, ""}),
-             last = bad.lower_bound({shard.rank + 1, ""});
-  for (auto copy = first; copy != last; ++copy) dataset.unverified[shard.rank].insert(copy->second);
-  bad.erase(first, last);
-  if (const std::set<NodeName>* const doubted = find(dataset.unverified, shard.rank))
-    for (const NodeName& node : std::set(*doubted))
-      clear_doubt(cluster, dataset, {shard.rank, node});
+  }
+  dataset.moved.insert(shard.rank);
+  date_checks(cluster, dataset);
+}
+
+void date_checks(const Cluster& cluster, Dataset& dataset) {
+  if (!dataset.next.copies.has_unchecked()) dataset.next.checked = cluster.steady_date();
 }
 
 void take_new_copies(Cluster& cluster, Dataset& dataset, const DatasetRecord& made) {
-  const std::set<NodeName> holders = holders_of(cluster, dataset);
-  dataset.next.former_holders.insert(holders.begin(), holders.end());
+  for (const NodeName& node : holders_of(cluster, dataset))
+    dataset.next.copies.add_former_holder(node);
   for (const ShardRecord& shard : made.manifest.shards) put_shard(cluster, dataset, shard);
-  dataset.next.bad = made.bad;
+  for (const auto& [rank, node] : made.copies.bad()) dataset.next.copies.mark_bad(rank, node);
   dataset.care.clear();
   dataset.strays = {};
   dataset.set_aside_as_of = -1;
@@ -302,14 +310,8 @@ void take_new_copies(Cluster& cluster, Dataset& dataset, const DatasetRecord& ma
 bool is_lost(const Cluster& cluster, const DatasetRecord& record, const ShardRecord& shard) {
   return !is_readable(shard.placement, [&](const NodeName& node) {
     const Worker* const worker = find(cluster.workers, node);
-    return worker != nullptr && !worker->record.down && !record.bad.contains({shard.rank, node});
+    return worker != nullptr && !worker->record.down && !record.copies.is_bad(shard.rank, node);
   });
-}
-
-bool has_moved(const Dataset& dataset, Rank rank) {
-  const ShardRecord* const shown =
-      dataset.durable ? find_shard(dataset.durable->manifest, rank) : nullptr;
-  return shown != nullptr && shown->placement != find_shard(dataset.next.manifest, rank)->placement;
 }
 
 // Protection is shown by the durable record, which may still name a worker that a repair has
@@ -317,25 +319,15 @@ bool has_moved(const Dataset& dataset, Rank rank) {
 void doubt_copies(const Cluster& cluster, Dataset& dataset, const NodeName& node) {
   question_copies(dataset, node);
   dataset.inspect_at = cluster.now;
-  for (const ShardRecord& shard : dataset.next.manifest.shards) {
-    if (has_copy(shard.placement, node)) dataset.unverified[shard.rank].insert(node);
-    if (has_moved(dataset, shard.rank)) dataset.left_behind[shard.rank].insert(node);
-  }
+  for (const Rank rank : shards_on(dataset, node)) dataset.next.copies.mark_unchecked(rank, node);
+  if (const std::vector<Rank>* const stored = find(dataset.nodes, node))
+    for (const Rank rank : *stored)
+      if (dataset.moved.contains(rank)) dataset.next.copies.discount_replaced(rank, node);
 }
 
 void doubt_all_copies(Cluster& cluster, const NodeName& node) {
   for (auto& [id, dataset] : cluster.datasets)
     if (!dataset.deleted) doubt_copies(cluster, dataset, node);
-}
-
-void clear_doubt(const Cluster& cluster, Dataset& dataset, const ShardCopy& copy) {
-  const auto& [rank, node] = copy;
-  if (std::set<NodeName>* const doubted = find(dataset.unverified, rank)) {
-    if (doubted->erase(node) > 0 && has_moved(dataset, rank))
-      dataset.left_behind[rank].insert(node);
-    if (doubted->empty()) dataset.unverified.erase(rank);
-  }
-  if (dataset.unverified.empty()) dataset.next.checked = cluster.steady_date();
 }
 
 bool has_copy(const Placement& placement, const NodeName& node) {
@@ -348,9 +340,27 @@ bool has_copy(const Manifest& manifest, const NodeName& node) {
       manifest.shards, [&](const ShardRecord& shard) { return has_copy(shard.placement, node); });
 }
 
-void mark_copies_bad(DatasetRecord& record, const NodeName& node) {
+std::set<Rank> shards_on(const Dataset& dataset, const NodeName& node) {
+  const Manifest& manifest = dataset.next.manifest;
+  std::set<Rank> ranks;
+  const auto consider = [&](Rank rank) {
+    if (has_copy(find_shard(manifest, rank)->placement, node)) ranks.insert(rank);
+  };
+  if (!dataset.durable) std::ranges::for_each(manifest.shards, consider, &ShardRecord::rank);
+  if (const std::vector<Rank>* const stored = find(dataset.nodes, node))
+    std::ranges::for_each(*stored, consider);
+  std::ranges::for_each(dataset.moved, consider);
+  return ranks;
+}
+
+void discount_restarted(const Cluster& cluster, DatasetRecord& record, double since) {
+  std::set<NodeName> restarted;
+  for (const auto& [name, worker] : cluster.workers)
+    if (worker.record.restarted > since) restarted.insert(name);
+  if (restarted.empty()) return;
   for (const ShardRecord& shard : record.manifest.shards)
-    if (has_copy(shard.placement, node)) record.bad.emplace(shard.rank, node);
+    for (const NodeName& node : nodes_of(shard.placement))
+      if (restarted.contains(node)) record.copies.mark_bad(shard.rank, node);
 }
 
 void take_damage(Cluster& cluster, std::span<const Damage> damage) {
@@ -360,7 +370,7 @@ void take_damage(Cluster& cluster, std::span<const Damage> damage) {
     const ShardRecord* const stored = find_shard(dataset->next.manifest, shard.rank);
     if (stored == nullptr || !has_copy(stored->placement, node)) continue;
     if (dataset->repairs.contains(shard.rank)) dataset->care[shard.rank].questioned.insert(node);
-    if (!dataset->next.bad.emplace(shard.rank, node).second) continue;
+    if (!dataset->next.copies.mark_bad(shard.rank, node)) continue;
     on_marked(cluster, *dataset);
     // Files often go together, and once this one is rebuilt its inventory would hide the rest.
     doubt_copies(cluster, *dataset, node);
@@ -376,7 +386,7 @@ void take_losses(Cluster& cluster, Worker& worker, std::span<const LostCopy> los
     const auto is_out_of = [&](const DatasetRecord& record) {
       const ShardRecord* const shard = find_shard(record.manifest, rank);
       return shard != nullptr && (copy_on(shard->placement, worker.name()) != loss.kind ||
-                                  record.bad.contains({rank, worker.name()}));
+                                  record.copies.is_bad(rank, worker.name()));
     };
     const Dataset* const dataset = find_committed(cluster, loss.shard.dataset);
     if (dataset == nullptr) {
@@ -411,7 +421,7 @@ void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inv
   for (auto& [id, dataset] : cluster.datasets) {
     const bool is_overdue = cluster.now - dataset.changed_at >= kInventoryLagSeconds &&
                             (dataset.nodes.contains(worker.name()) ||
-                             dataset.next.former_holders.contains(worker.name()));
+                             dataset.next.copies.is_former_holder(worker.name()));
     if (!dataset.deleted && (is_first || is_overdue) && !has_listed(worker, id) &&
         lose_copies(cluster, dataset, worker.name()))
       count_damage(cluster, worker, id, "its files have disappeared");
@@ -460,7 +470,7 @@ std::vector<Placement> sound_placements(const DatasetRecord& record) {
   placements.reserve(record.manifest.shards.size());
   for (const ShardRecord& shard : record.manifest.shards)
     placements.push_back(only_where(shard.placement, [&](const NodeName& node) {
-      return record.bad.empty() || !record.bad.contains({shard.rank, node});
+      return !record.copies.is_bad(shard.rank, node);
     }));
   return placements;
 }

@@ -56,22 +56,24 @@ auto* find_shard(SomeManifest& manifest, Rank rank) {
 // Adds an uploaded shard, or puts it in the place of a lost one. The caller sees that it is
 // written.
 void put_shard(Cluster& cluster, Dataset& dataset, const ShardRecord& shard);
+// Call it once copies have been checked or replaced.
+void date_checks(const Cluster& cluster, Dataset& dataset);
 // Names the copies of `made`, whose every shard has the same contents, in place of the dataset's.
 // The caller sees that it is written.
 void take_new_copies(Cluster& cluster, Dataset& dataset, const DatasetRecord& made);
 // Whether too few of its copies are sound, and on workers that are not down, to read it.
 bool is_lost(const Cluster& cluster, const DatasetRecord& record, const ShardRecord& shard);
-// Whether the shard's copies are other than those that the durable record names.
-bool has_moved(const Dataset& dataset, Rank rank);
 // The node's copies do not count until they have been checked.
 void doubt_copies(const Cluster& cluster, Dataset& dataset, const NodeName& node);
 void doubt_all_copies(Cluster& cluster, const NodeName& node);
-// It has just been found sound or bad, or `next` no longer names it.
-void clear_doubt(const Cluster& cluster, Dataset& dataset, const ShardCopy& copy);
 
 bool has_copy(const Placement& placement, const NodeName& node);
 bool has_copy(const Manifest& manifest, const NodeName& node);
-void mark_copies_bad(DatasetRecord& record, const NodeName& node);
+// The shards of which `next` gives the node a copy.
+std::set<Rank> shards_on(const Dataset& dataset, const NodeName& node);
+// For a new record. A copy that was durable when it was reported may have gone with its disk, if
+// its worker has restarted since that steady date.
+void discount_restarted(const Cluster& cluster, DatasetRecord& record, double since);
 void take_damage(Cluster& cluster, std::span<const Damage> damage);
 // Marks those copies as bad. A loss is settled once no leader can count on its copy again without
 // the worker's word. Until then the worker repeats it, to a new leader too.

@@ -17,9 +17,7 @@ bool names(const Cluster& cluster, const Dataset& dataset, const NodeName& node)
   };
   if (holds_only_lost_slabs(cluster, dataset, node) && dataset.repairs.empty()) return false;
   return dataset.nodes.contains(node) || std::ranges::any_of(dataset.repairs, is_sent) ||
-         std::ranges::any_of(dataset.next.manifest.shards, [&](const ShardRecord& shard) {
-           return has_copy(shard.placement, node);
-         });
+         !shards_on(dataset, node).empty();
 }
 
 bool saves_on(const Job& job, const NodeName& node) {

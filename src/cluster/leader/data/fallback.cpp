@@ -23,7 +23,7 @@ Protection best_for(const Cluster& cluster, const Job& job) {
   const Dataset* const last = dataset_of(cluster, job, job.progress().last_save());
   return best_protection(nodes_where(cluster, [&](const Worker& worker) {
     return !worker.record.drained ||
-           (!worker.record.down && last != nullptr && has_copy(last->next.manifest, worker.name()));
+           (!worker.record.down && last != nullptr && !shards_on(*last, worker.name()).empty());
   }));
 }
 

@@ -1,5 +1,6 @@
 #include "cluster/leader/data/joins.hpp"
 
+#include <cmath>
 #include <numeric>
 
 #include "analysis/records/records.hpp"
@@ -218,8 +219,7 @@ void commit_if_made(Cluster& cluster, Join& join) {
   if (!join.to_begin.empty()) return;
   DatasetRecord record = join.record;
   join.record.manifest.shards = {};
-  for (const auto& [name, worker] : cluster.workers)
-    if (worker.record.restarted >= join.began) mark_copies_bad(record, name);
+  discount_restarted(cluster, record, std::nextafter(join.began, kLongAgo));
   add_dataset(cluster, std::move(record)).holds[kJoinsHold] =
       std::numeric_limits<double>::infinity();
   cluster.touch(join.id());

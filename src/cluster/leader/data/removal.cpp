@@ -16,7 +16,7 @@ constexpr double kForgetDoomedAfterSeconds = 600;
 bool awaits_rebuilding(const Cluster& cluster, const Dataset& dataset, const NodeName& node) {
   const bool is_unreadable = dataset.protection && dataset.protection->workers < 0;
   const bool may_have_some =
-      dataset.nodes.contains(node) || (is_unreadable && dataset.next.former_holders.contains(node));
+      dataset.nodes.contains(node) || (is_unreadable && dataset.next.copies.is_former_holder(node));
   if (!may_have_some || is_only_in_reserve(cluster, dataset) ||
       (is_unreadable && has_fallback(cluster, dataset.id())))
     return false;

@@ -2,6 +2,7 @@
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/strays.hpp"
+#include "cluster/leader/data/survey.hpp"
 #include "cluster/leader/data/verdicts.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -22,6 +23,7 @@ constexpr std::size_t kFewestRepairsAtOnce = 2;
 constexpr std::size_t kMostRepairsAtOnce = 32;
 constexpr Index kRepairBytesAtOnce = 32 << 20;
 constexpr Index kWorkEachTick = 200'000;  // in look-ups of a name, so that a tick stays short
+constexpr Index kWorkOfASurvey = 40;      // for each shard that is troubled
 constexpr Index kWorkOfAShard = 200;
 constexpr Index kWorkOfAPlan = 2000;
 constexpr double kNever = std::numeric_limits<double>::infinity();
@@ -37,7 +39,7 @@ auto is_up_in(const Cluster& cluster) {
 bool is_worth_reading(const Cluster& cluster, const Dataset& dataset, const ShardRecord& shard) {
   return is_readable(shard.placement, [&](const NodeName& node) {
     return is_up_in(cluster)(node) &&
-           (!dataset.next.bad.contains({shard.rank, node}) ||
+           (!dataset.next.copies.is_bad(shard.rank, node) ||
             std::ranges::binary_search(cluster.workers.at(node).inventory, dataset.id()));
   });
 }
@@ -47,15 +49,6 @@ bool has_room_for(const Worker& worker, const ShardRecord& shard) {
   for (const auto& [id, repair] : worker.repairs) bytes += repair.task.record.bytes;
   return worker.repairs.size() <
          (bytes <= kRepairBytesAtOnce ? kMostRepairsAtOnce : kFewestRepairsAtOnce);
-}
-
-// In the placements of all of a manifest's shards.
-void leave_out(std::vector<Placement>& placements, const Manifest& manifest, Rank rank,
-               const NodeName& node) {
-  const ShardRecord* const shard = find_shard(manifest, rank);
-  if (shard == nullptr) return;
-  Placement& placement = placements[shard - manifest.shards.data()];
-  placement = only_where(std::move(placement), [&](const NodeName& name) { return name != node; });
 }
 
 // The workers that can be lost while every place has a sound copy.
@@ -93,22 +86,7 @@ void Repairer::on_tick() {
 void Repairer::on_committed() {
   for (const DatasetId& id : std::exchange(cluster_.unmeasured, {}))
     if (Dataset* const dataset = find_committed(cluster_, id))
-      dataset->protection = shown_protection(*dataset);
-}
-
-// A copy that is in doubt, as on a worker that has restarted, does not count until it is checked.
-Protection Repairer::shown_protection(const Dataset& dataset) const {
-  const Manifest& manifest = dataset.durable->manifest;
-  std::vector<Placement> placements = sound_placements(*dataset.durable);
-  for (const auto& [rank, node] : dataset.next.bad) leave_out(placements, manifest, rank, node);
-  const Protection presumed = protection_of(placements, up_);
-  if ((dataset.unverified.empty() && dataset.left_behind.empty()) || presumed.workers < 0)
-    return presumed;
-  for (const auto* doubts : {&dataset.unverified, &dataset.left_behind})
-    for (const auto& [rank, nodes] : *doubts)
-      for (const NodeName& node : nodes) leave_out(placements, manifest, rank, node);
-  const Protection checked = protection_of(placements, up_);
-  return checked.workers < 0 ? Protection{0, false} : checked;
+      dataset->protection = survey_of(cluster_, *dataset, away_).shown;
 }
 
 bool Repairer::update_nodes() {
@@ -120,27 +98,32 @@ bool Repairer::update_nodes() {
   nodes_due_ = kNever;
   waiting_.clear();
   up_.clear();
-  staying_.clear();
+  away_.clear();
+  std::vector<StorageNode> staying;
   sites_.clear();
   targets_.clear();
   has_old_workers_ = false;
   for (const auto& [name, worker] : cluster_.workers) {
-    if (known_.insert(name).second && !is_first) settled_at_ = cluster_.now + kSettleSeconds;
     const StorageNode node{name, worker.info().rack};
+    const auto [rack, is_new] = racks_.try_emplace(name, node.rack);
+    if (is_new && !is_first) settled_at_ = cluster_.now + kSettleSeconds;
+    if (std::exchange(rack->second, node.rack) != node.rack)
+      for (auto& [id, dataset] : cluster_.datasets) dataset.protection_if_whole.clear();
+    if (worker.record.down || worker.record.drained) away_.push_back(name);
     // A loss that an earlier leader recorded may have ended while there was no leader.
     const double lost_at = std::max(worker.down_at, 0.0) + kRebuildAfterSeconds;
     if (!worker.record.down) up_.push_back(node);
     if (worker.record.down && lost_at <= cluster_.now) continue;
     if (worker.record.down) nodes_due_ = std::min(nodes_due_, lost_at);
     has_old_workers_ = has_old_workers_ || !worker.info().gives_verdicts;
-    if (!worker.record.drained) staying_.push_back(node);
+    if (!worker.record.drained) staying.push_back(node);
     sites_[name] = {node.rack, worker.record.drained, worker.is_doomed()};
   }
   if (settled_at_ > cluster_.now) nodes_due_ = std::min(nodes_due_, settled_at_);
   for (const StorageNode& node : cluster_.storage)
     if (const Site* const site = find(sites_, node.name); site != nullptr && !site->is_leaving)
       targets_.push_back(node.name);
-  best_ = best_protection(staying_);
+  best_ = best_protection(staying);
   return true;
 }
 
@@ -148,39 +131,39 @@ void Repairer::inspect(Dataset& dataset) {
   const DatasetRecord& record = *dataset.durable;
   const std::vector<ShardRecord>& shards = record.manifest.shards;
   dataset.inspected_at = cluster_.now;
-  dataset.protection = shown_protection(dataset);
-  work_left_ -= 4 * std::ssize(sites_) + 20 * std::ssize(shards);
+  Survey survey = survey_of(cluster_, dataset, away_);
+  dataset.protection = survey.shown;
+  work_left_ -= kWorkOfASurvey * (1 + std::ssize(survey.troubled)) + std::ssize(shards);
   if (dataset.mended || cluster_.is_touched.contains(record.manifest.id) ||
-      dataset.next.bad != record.bad)
+      dataset.next.copies.bad() != record.copies.bad())
     return;
   if (dataset.inspected == 0) dataset.inspect_at = kNever;
   if (is_set_aside(cluster_, dataset)) return;
 
-  const auto is_intact = [&](const Placement& placement) {
-    const auto stays = [&](const NodeName& name) {
-      const Worker* const worker = find(cluster_.workers, name);
-      return worker != nullptr && !worker->record.down && !worker->record.drained;
-    };
-    return stays(placement.owner) && std::ranges::all_of(placement.holders, stays);
-  };
   const auto is_leaving = [&](const NodeName& name) {
     const Site* const site = find(sites_, name);
     return site != nullptr && site->is_leaving;
   };
-  const std::vector<Placement> sound = sound_placements(record);
   // Shards that were saved while few machines were up can do better now.
-  std::vector<Placement> intact;
-  std::ranges::copy_if(sound, std::back_inserter(intact), is_intact);
-  const bool could_be_stronger = !(protection_of(intact, staying_) >= best_);
+  const bool could_be_stronger = !(survey.of_intact >= best_);
+  std::set<Rank>& ranks = survey.troubled;
+  ranks.insert(dataset.to_scrub.begin(), dataset.to_scrub.end());
+  for (const auto& [rank, care] : dataset.care) ranks.insert(rank);
+  if (could_be_stronger)
+    for (const ShardRecord& shard : shards) ranks.insert(shard.rank);
 
-  for (Index place = std::exchange(dataset.inspected, 0); place < std::ssize(shards); ++place) {
-    const ShardRecord& shard = *find_shard(dataset.next.manifest, shards[place].rank);
-    const Rank rank = shard.rank;
-    if (shard.placement != shards[place].placement) continue;  // its repair is being recorded
+  for (auto next = ranks.lower_bound(Rank(std::exchange(dataset.inspected, 0)));
+       next != ranks.end(); ++next) {
+    const Rank rank = *next;
+    if (dataset.moved.contains(rank)) continue;  // its new copies are being recorded
+    const ShardRecord& shard = *find_shard(dataset.next.manifest, rank);
     if (dataset.repairs.contains(rank) && can_go_on(dataset, rank)) continue;
-    const std::set<NodeName>* const doubted = find(dataset.unverified, rank);
+    const auto is_unchecked = [&](const NodeName& node) {
+      return dataset.next.copies.is_unchecked(rank, node);
+    };
     const bool is_due = dataset.to_scrub.contains(rank);
-    if (doubted == nullptr && !is_due && !could_be_stronger && is_intact(sound[place])) {
+    if (!is_due && !could_be_stronger && is_intact(cluster_, record, shard) &&
+        std::ranges::none_of(nodes_of(shard.placement), is_unchecked)) {
       dataset.care.erase(rank);
       continue;
     }
@@ -191,8 +174,7 @@ void Repairer::inspect(Dataset& dataset) {
     const Holdings holdings = holdings_of(cluster_, dataset, shard, sites_);
     std::vector<NodeName> wanted = nodes_of(shard.placement);
     std::erase_if(wanted, [&](const NodeName& node) {
-      return !is_up_in(cluster_)(node) ||
-             !(is_due || (doubted != nullptr && doubted->contains(node)));
+      return !is_up_in(cluster_)(node) || !(is_due || is_unchecked(node));
     });
     const bool is_lost = !is_within_reach(cluster_, holdings.sound);
     const bool is_dealt_with = (is_lost && adopt_strays(dataset, shard, holdings)) ||
@@ -211,7 +193,7 @@ void Repairer::inspect(Dataset& dataset) {
         look_again(dataset, cluster_.now + kRepairRetrySeconds);
     }
     if ((work_left_ -= kWorkOfAShard) > 0) continue;
-    dataset.inspected = place + 1;
+    dataset.inspected = rank.value + 1;
     return;
   }
   if (!dataset.repairs.empty()) look_again(dataset, cluster_.now + kRepairRetrySeconds);

@@ -17,7 +17,6 @@ class Repairer {
   void take_report(Worker& worker, const RepairReport& report);
 
  private:
-  Protection shown_protection(const Dataset& dataset) const;
   bool update_nodes();
   void inspect(Dataset& dataset);
   bool can_go_on(Dataset& dataset, Rank rank) const;
@@ -36,12 +35,12 @@ class Repairer {
   double settled_at_ = kLongAgo;  // until then, more new workers may be on their way
   Index work_left_ = 0;
   bool has_old_workers_ = false;
-  std::set<NodeName> known_;
+  std::map<NodeName, std::string> racks_;  // of every worker that it has known
+  std::vector<NodeName> away_;             // down or drained
   std::vector<StorageNode> up_;
-  std::vector<StorageNode> staying_;  // the sites that are not drained
-  Sites sites_;                       // up, or only just lost
+  Sites sites_;  // up, or only just lost
   std::vector<NodeName> targets_;
-  Protection best_;                                  // that `staying_` allows
+  Protection best_;                                  // that the sites that are not drained allow
   std::map<NodeName, std::set<DatasetId>> waiting_;  // for a busy worker
 };
 

@@ -48,7 +48,7 @@ Nodes holders_for(const Cluster& cluster, const Job& job) {
   Nodes all = nodes_where(cluster, [&](const Worker& worker) {
     return worker.record.drained && !worker.record.down && !is_full(worker) &&
            (!worker.is_doomed() || cluster.storage.empty()) &&
-           has_copy(last->next.manifest, worker.name());
+           !shards_on(*last, worker.name()).empty();
   });
   if (all.empty()) return storage;
   // Cluster::storage learns of a drain at the next tick.
@@ -107,6 +107,7 @@ void place_saves(Cluster& cluster, Job& job) {
       save.placed_at = cluster.now;
     }
   }
+  if (job.placements != placements) job.kept.spread.reset();
   job.placements = std::move(placements);
   run.placed_as_of = changes;
   run.patched = in_flight;

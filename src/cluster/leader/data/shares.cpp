@@ -15,6 +15,8 @@ namespace {
 // needs room for twice as long, so that it does not stop at once.
 constexpr double kLookAheadSeconds = 3;
 constexpr double kSecondsBetweenLooks = 0.5;
+// A recount goes through every copy, and in a large cluster a repair moves few of them.
+constexpr double kSecondsToRecountEachWorker = 0.03;
 // A job that holds less of a disk than this is not what has filled it.
 constexpr double kNoticeableShare = 0.1;
 constexpr Index kDisksForFullProtection = 4;
@@ -46,23 +48,21 @@ void update_count(const Cluster& cluster, const JobId& job, KeptBytes& kept) {
   std::ranges::copy(kept_datasets(cluster, job, DatasetKind::records), std::back_inserter(ids));
   std::ranges::sort(ids);
   const auto has_moved = [&](const DatasetId& id) {
-    return cluster.datasets.at(id).changed_at >= kept.looked_at;
+    return cluster.datasets.contains(id) && cluster.datasets.at(id).changed_at >= kept.looked_at;
   };
-  if (!std::ranges::includes(ids, kept.counted) || std::ranges::any_of(kept.counted, has_moved)) {
+  kept.has_moved = kept.has_moved || std::ranges::any_of(kept.counted, has_moved);
+  const bool may_recount =
+      cluster.now - kept.recounted_at >
+      kSecondsToRecountEachWorker * static_cast<double>(cluster.workers.size());
+  if (!std::ranges::includes(ids, kept.counted) || (may_recount && kept.has_moved)) {
+    kept.recounted_at = cluster.now;
+    kept.has_moved = false;
     kept.counted.clear();
     kept.by_host.clear();
   }
   for (const DatasetId& id : ids)
     if (!std::ranges::binary_search(kept.counted, id)) count_dataset(cluster, id, kept.by_host);
   kept.counted = std::move(ids);
-}
-
-BytesByHost spread_over(const Cluster& cluster, const Job& job, double bytes_of_all_ranks) {
-  BytesByHost bytes;
-  for (const Placement& placement : job.placements)
-    add_copies(cluster, placement, bytes_of_all_ranks / static_cast<double>(job.placements.size()),
-               bytes);
-  return bytes;
 }
 
 // The records that are not yet saved, and whatever the next moments will add.
@@ -88,13 +88,23 @@ double on_host(const BytesByHost& bytes, std::string_view host) {
   return found != nullptr ? *found : 0;
 }
 
+// What the host stores for each byte of the job's next dataset.
+double share_on(const Cluster& cluster, const Job& job, std::string_view host) {
+  if (!job.kept.spread) {
+    BytesByHost& spread = job.kept.spread.emplace();
+    for (const Placement& placement : job.placements)
+      add_copies(cluster, placement, 1 / static_cast<double>(job.placements.size()), spread);
+  }
+  return on_host(*job.kept.spread, host);
+}
+
 // The room that other running jobs need for a further save, if none of them keeps more there.
 double owed_to_others(const Cluster& cluster, const Job& job, std::string_view host, double kept) {
   double owed = 0;
   for (const auto& [id, other] : cluster.jobs) {
     if (!other.run || id == job.id || !other.life().is_active()) continue;
     if (on_host(other.kept.by_host, host) > kept) return 0;
-    owed += on_host(other.kept.save_by_host, host);
+    owed += other.kept.save_bytes * share_on(cluster, other, host);
   }
   return owed;
 }
@@ -120,9 +130,8 @@ bool can_go_elsewhere(const Cluster& cluster, const Job& job, double more) {
 std::optional<std::string> find_outgrown_disk(const Cluster& cluster, const Job& job) {
   const double bytes = coming_bytes(job, job.kept.save_bytes);
   if (bytes <= 0) return std::nullopt;
-  const BytesByHost coming = spread_over(cluster, job, bytes);
   for (const auto& [name, worker] : cluster.workers) {
-    const double more = on_host(coming, worker.host());
+    const double more = bytes * share_on(cluster, job, worker.host());
     const Index free = worker.free_disk_bytes.value_or(0), whole = worker.info().disk_bytes;
     if (!worker.up() || more <= 0 || fits(cluster, job, worker, more, free)) continue;
     // Saves themselves avoid, or report, a disk that something else has filled.
@@ -155,7 +164,6 @@ std::optional<std::string> outgrown_share(Cluster& cluster, Job& job) {
   if (job.run)
     kept.save_bytes =
         static_cast<double>(job.run->estimate.state_bytes * std::ssize(job.placements));
-  kept.save_by_host = spread_over(cluster, job, kept.save_bytes);
   return kept.complaint = find_outgrown_disk(cluster, job);
 }
 

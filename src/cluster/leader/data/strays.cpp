@@ -41,7 +41,7 @@ UnseenHolders unseen_holders(const Cluster& cluster, const Dataset& dataset) {
   const bool is_being_checked = !dataset.repairs.empty() || dataset.mended ||
                                 dataset.inspect_at <= cluster.now ||
                                 cluster.is_touched.contains(dataset.id());
-  for (const NodeName& name : dataset.next.former_holders) {
+  for (const NodeName& name : dataset.next.copies.former_holders()) {
     const Worker* const worker = find(cluster.workers, name);
     if (worker == nullptr) continue;
     if (worker->record.down)

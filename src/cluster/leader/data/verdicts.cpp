@@ -50,6 +50,7 @@ class Outcome {
         task_(std::move(task)),
         result_(result),
         dataset_(cluster.datasets.at(task_.dataset)),
+        copies_(dataset_.next.copies),
         shard_(*find_shard(dataset_.next.manifest, task_.record.rank)),
         care_(dataset_.care.at(shard_.rank)),
         questioned_(care_.questioned),
@@ -63,12 +64,13 @@ class Outcome {
 
   void take(const Sites& sites) {
     cancel_repair(cluster_, dataset_, shard_.rank);
-    const bool had_doubts = !dataset_.unverified.empty();
+    const bool had_doubts = copies_.has_unchecked();
     const std::set<NodeName> was_bad = bad_copies();
     take_findings();
     for (const NodeName& node : nodes_of(task_.record.placement)) take_verdict(node);
-    if (move(sites) || bad_copies() != was_bad || (had_doubts && dataset_.unverified.empty()))
+    if (move(sites) || bad_copies() != was_bad || (had_doubts && !copies_.has_unchecked()))
       dataset_.mended = true;
+    date_checks(cluster_, dataset_);
     if (has_runner_failed())
       care_.avoided.insert(runner_.name());
     else
@@ -82,7 +84,7 @@ class Outcome {
   std::set<NodeName> bad_copies() const {
     std::set<NodeName> bad;
     for (const NodeName& node : nodes_of(shard_.placement))
-      if (dataset_.next.bad.contains({shard_.rank, node})) bad.insert(node);
+      if (copies_.is_bad(shard_.rank, node)) bad.insert(node);
     return bad;
   }
 
@@ -132,14 +134,12 @@ class Outcome {
     }
     if (sound_.contains(node)) dataset_.next.deleters.erase(node);
     if (questioned_.contains(node)) return;
-    if (is_named(node) && (sound_.contains(node) || is_damaged(node))) {
-      if (sound_.contains(node)) dataset_.next.bad.erase({shard_.rank, node});
-      clear_doubt(cluster_, dataset_, {shard_.rank, node});
-    }
+    if (is_named(node) && (sound_.contains(node) || is_damaged(node)))
+      copies_.mark_checked(shard_.rank, node, sound_.contains(node));
     if (has_answered || !failed_.contains(node) || !worker->up()) return;
     note_failed_copy(cluster_, runner_, node, result_.error);
     if (!is_named(node) || is_damaged(node)) return;
-    dataset_.unverified[shard_.rank].insert(node);
+    copies_.mark_unchecked(shard_.rank, node);
     note_silence(cluster_, runner_, *worker);
   }
 
@@ -160,14 +160,11 @@ class Outcome {
         (protection.workers < 0 || !(protection >= protection_at(before.sound, sites))))
       return false;
     shard_.placement = after;
+    dataset_.moved.insert(shard_.rank);
     for (const NodeName& node : nodes_of(before.named)) {
       if (!is_new(node)) continue;
-      if (dataset_.next.bad.erase({shard_.rank, node}) == 0)
-        dataset_.next.former_holders.insert(node);
-      else if (has_moved(dataset_, shard_.rank))
-        dataset_.left_behind[shard_.rank].insert(node);
+      copies_.mark_replaced(shard_.rank, node);
       dataset_.strays.listed_by.erase(node);
-      clear_doubt(cluster_, dataset_, {shard_.rank, node});
     }
     return true;
   }
@@ -177,6 +174,7 @@ class Outcome {
   const ProtectTask task_;
   const ProtectResult& result_;
   Dataset& dataset_;
+  Copies& copies_;
   ShardRecord& shard_;
   ShardCare& care_;
   const std::set<NodeName> questioned_;
@@ -197,12 +195,11 @@ bool is_silent(const Cluster& cluster, const Worker& worker) {
 
 Holdings holdings_of(const Cluster& cluster, const Dataset& dataset, const ShardRecord& shard,
                      const Sites& sites) {
-  const std::set<NodeName>* const doubted = find(dataset.unverified, shard.rank);
+  const Copies& copies = dataset.next.copies;
   return {shard.placement, only_where(shard.placement, [&](const NodeName& node) {
             const Worker* const worker = find(cluster.workers, node);
-            return worker != nullptr && sites.contains(node) &&
-                   !dataset.next.bad.contains({shard.rank, node}) &&
-                   !(doubted != nullptr && doubted->contains(node) && is_silent(cluster, *worker));
+            return worker != nullptr && sites.contains(node) && !copies.is_bad(shard.rank, node) &&
+                   !(copies.is_unchecked(shard.rank, node) && is_silent(cluster, *worker));
           })};
 }
 

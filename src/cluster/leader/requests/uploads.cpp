@@ -295,7 +295,7 @@ Json take_slab(Cluster& cluster, const Request& request) {
   for (const auto& [node, boot] : boots_of(cluster, shard.placement))
     if (const std::string* const before = find(boots_before, node);
         before == nullptr || *before != boot)
-      dataset->next.bad.emplace(shard.rank, node);
+      dataset->next.copies.mark_bad(shard.rank, node);
   upload.has_unrecorded = true;
   if (has_had_every_slab(cluster, upload) || cluster.now >= upload.record_due) {
     record(cluster, upload);

@@ -94,9 +94,7 @@ DatasetRecord record_of(const Cluster& cluster, const Job& job, const PendingSav
   if (!is_save) record.follows = job.progress().saved();
   for (const auto& [rank, shard] : is_save ? save.shards : save.records)
     record.manifest.shards.push_back(shard);
-  // A fragment that was durable when it was reported may have gone with its disk since.
-  for (const auto& [name, worker] : cluster.workers)
-    if (worker.record.restarted > save.begun_after) mark_copies_bad(record, name);
+  discount_restarted(cluster, record, save.begun_after);
   return record;
 }
 

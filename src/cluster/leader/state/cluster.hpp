@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <limits>
+#include <unordered_map>
 #include <variant>
 
 #include "cluster/leader/state/log.hpp"
@@ -168,7 +169,10 @@ struct KeptBytes {
   std::vector<DatasetId> counted;  // its snapshots and records, sorted
   BytesByHost by_host;             // of those
   double save_bytes = 0;           // of one copy of a save
-  BytesByHost save_by_host;
+  // For each byte of a new dataset. It is counted when first needed after the placements change.
+  mutable std::optional<BytesByHost> spread;
+  double recounted_at = kLongAgo;  // when `by_host` was last counted from nothing
+  bool has_moved = false;          // a counted dataset has been repaired since then
   double looked_at = kLongAgo;
   std::optional<std::string> complaint;
 };
@@ -278,15 +282,18 @@ struct Dataset {
   std::map<std::string, double> holds;  // until when
   double changed_at = kLongAgo;
 
-  std::set<NodeName> nodes;  // that should have a copy
+  // The shards of which the durable manifest gives each worker a copy, in order.
+  std::unordered_map<NodeName, std::vector<Rank>> nodes;
+  std::set<Rank> moved;  // the shards that `next` may place otherwise than the durable manifest
+  // What each shard of the durable manifest survives while all its copies count. Nothing for one
+  // that lacks a listed worker in some place. It is empty until the repairer needs it.
+  std::vector<std::optional<Protection>> protection_if_whole;
   std::optional<Protection> protection;
   std::map<Rank, std::pair<NodeName, Index>> repairs;  // the worker and the repair's id
-  std::map<Rank, std::set<NodeName>> unverified;       // copies that are in doubt until checked
-  std::map<Rank, std::set<NodeName>> left_behind;      // the same, where `next` has moved the shard
   bool mended = false;  // `next` has repairs that are waiting to be written together
   double inspect_at = 0;
   double inspected_at = kLongAgo;
-  Index inspected = 0;  // shards, if the last inspection was cut short
+  Index inspected = 0;  // the rank to go on from, if the last inspection was cut short
   std::map<Rank, ShardCare> care;
   Strays strays;
   double written_at = kLongAgo;  // if in this leader's time

@@ -39,8 +39,8 @@ MILLRACE_JSON(Progress, kept, inquiry, saved_protection, orders, fallbacks, fail
               unannounced, transfers, life, ticket, cause, attempt, verified, abandoned, save,
               saved_row, saved_date, save_seconds, save_timings, seconds_per_step, started,
               departed, may_break, breaks, met_error, pauses_repaid, shrank_at)
-MILLRACE_JSON(DatasetRecord, follows, replaces, manifest, kept, user, bad, checked, release,
-              deleters, moved_in_era, former_holders, lists_former_holders)
+MILLRACE_JSON(DatasetRecord, follows, replaces, manifest, kept, user, checked, release, deleters,
+              moved_in_era, lists_former_holders)
 MILLRACE_JSON(Strike, attempt, step)
 MILLRACE_JSON_ENUM(DrainCause, {DrainCause::administrator, "administrator"},
                    {DrainCause::wrong_bits, "wrong_bits"}, {DrainCause::notice, "notice"})
@@ -123,6 +123,7 @@ Bytes pack(const T& record) {
   Json stored;
   stored["format"] = format_of(record);
   stored["record"] = record;
+  if constexpr (std::is_same_v<T, DatasetRecord>) stored["record"].update(Json(record.copies));
   stored["sum"] = Json::binary(Bytes(kSumBytes));
   Bytes packed = Json::to_cbor(stored);
   std::ranges::copy(sum_for(packed), packed.end() - kSumBytes);
@@ -140,6 +141,7 @@ T unpack(ByteView bytes) {
   if constexpr (std::is_same_v<T, JobSpec>)
     bring_up_to_date(record, stored.at("record").at("settings"));
   if constexpr (std::is_same_v<T, Progress>) bring_up_to_date(record, stored.at("record"));
+  if constexpr (std::is_same_v<T, DatasetRecord>) stored.at("record").get_to(record.copies);
   if constexpr (std::is_same_v<T, AttemptRecord>) {
     if (record.began == 0 && !record.history.empty()) record.began = record.history.back().date;
     // Earlier releases named one job, which had most likely never started.

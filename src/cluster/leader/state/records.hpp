@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "case/start_report.hpp"
+#include "cluster/leader/state/copies.hpp"
 #include "cluster/leader/state/findings.hpp"
 #include "cluster/leader/state/kept.hpp"
 #include "cluster/leader/state/life.hpp"
@@ -308,8 +309,6 @@ struct JobRecord {
   Row first_row() const { return spec && spec->rebuild ? Row{} : progress.saved_row; }
 };
 
-using ShardCopy = std::pair<Rank, NodeName>;
-
 struct DatasetRecord {
   Manifest manifest;  // in the order of rank, with gaps while it is being uploaded
   bool kept = false;  // for as long as its job exists: a snapshot, or records
@@ -318,12 +317,9 @@ struct DatasetRecord {
   std::optional<Step> follows;
   // Of joined records: their parts, which count for nothing once this one is kept.
   std::vector<DatasetId> replaces;
-  std::set<ShardCopy> bad;  // missing or damaged, and not yet rebuilt
-  // Workers that may have copies besides those that the manifest names. Each stays here until it
-  // reports that it has none, or its disk is gone.
-  std::set<NodeName> former_holders;
+  Copies copies;
   bool lists_former_holders = false;  // as releases up to 0.3.0 did not
-  // A steady date. `bad` has every copy that a worker lost in a restart before then.
+  // A steady date. Every copy that a worker lost in a restart before then is marked as bad.
   double checked = 0;
   std::set<NodeName> deleters;  // that had let it go on the word of records that are lost
   Index moved_in_era = 0;  // the last whose lost records had left a copy that these do not name
