@@ -1,13 +1,14 @@
 #include "cluster/leader/archived.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/state/events.hpp"
 #include "saving/rebuilding.hpp"
 
 namespace millrace::leader {
 namespace {
 
-constexpr double kSilentSeconds = 3;  // a worker that has no leader calls more often
+constexpr double kSilentPeriods = 3;  // of heartbeats; a worker with no leader calls more often
 
 }  // namespace
 
@@ -87,7 +88,8 @@ void ArchivedSince::hear(const Cluster& cluster, const Heartbeat& heartbeat) {
 
 void ArchivedSince::store_deleters(Cluster& cluster, Index era) {
   std::erase_if(heard_, [&](const auto& entry) {
-    const bool is_silent = cluster.date - entry.second.date > kSilentSeconds;
+    const bool is_silent =
+        cluster.date - entry.second.date > kSilentPeriods * heartbeat_seconds(cluster);
     if (is_silent) retract(entry.first.first);
     return is_silent;
   });

@@ -38,6 +38,19 @@ TEST_F(WeakSaves, AJobThatWaitsForOneThatIsComputedAgainStartsOnceThatHasFinishe
   world_.run_until(world_.ask("submit", "", body).body.at("job"), "finished", 200);
 }
 
+TEST_F(WeakSaves, AFinishedBranchOfABranchWhoseStartsAreLostPausesAndNamesWhatIsKept) {
+  world_.machines.spread = 1e-12;
+  finish_alone(small_case(1, 105));
+  for (Index depth = 0; depth < 2; ++depth) {
+    turn_to_branch(small_case(1, 20));
+    world_.run_until(job_, "finished", 30);
+  }
+  swap_own_build_for_a_new_one();
+  world_.run_for(600);
+  EXPECT_EQ(status()["state"], "paused");
+  EXPECT_THAT(status().value("reason", ""), testing::HasSubstr("job = 1 and step = 20"));
+}
+
 TEST_F(WeakSaves, AStartThatMayReturnIsNotReplacedByOneWithOtherBits) {
   world_.machines.spread = 1e-12;
   finish_alone(small_case(1, 105));

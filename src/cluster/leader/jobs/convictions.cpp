@@ -35,7 +35,7 @@ Suspects whole_crew(const Job& job) {
 void convict(Cluster& cluster, Job& job, const Suspects& suspects, Attempt attempt, Step step,
              const std::string& proof) {
   tell(cluster, job, "machine", fmt::format("{} gave wrong bits: {}", suspects.text, proof));
-  add_strike(cluster, job, suspects.name, {{job.id, attempt}, step});
+  add_strike(cluster, suspects.name, {{job.id, attempt}, step});
 }
 
 void close_findings(Cluster& cluster, Job& job,

@@ -13,45 +13,40 @@ std::string way_back(const Worker& worker) {
                      worker.name());
 }
 
-// Returns whether that drains it.
-bool record_strike(Cluster& cluster, Worker& worker, const Strike& strike) {
-  worker.record.strikes.push_back(strike);
-  cluster.touch(Singleton::roster);
-  if (std::ssize(worker.record.strikes) < kStrikesToDrain) return false;
-  begin_drain(cluster, worker, DrainCause::wrong_bits);
-  return true;
-}
+// A slip names this in place of an attempt, so that a solver's strike neither hides it nor takes it
+// along when withdrawn.
+constexpr Attempt kSlip{0};
 
-void tell_of_drain(Cluster& cluster, Job& job, const Worker& worker) {
-  tell(cluster, job, "machine",
-       fmt::format("{} is drained, since it has given wrong bits before; {}", worker.name(),
-                   way_back(worker)));
+bool has_strike(const Worker& worker, const Strike& strike) {
+  return std::ranges::any_of(worker.record.strikes, [&](const Strike& earlier) {
+    return earlier.attempt == strike.attempt &&
+           (strike.attempt.attempt != kSlip || earlier.step == strike.step);
+  });
 }
 
 }  // namespace
 
-void add_strike(Cluster& cluster, Job& job, const NodeName& name, const Strike& strike) {
+void add_strike(Cluster& cluster, const NodeName& name, const Strike& strike) {
   Worker* const worker = find(cluster.workers, name);
-  if (worker == nullptr) return;
-  if (std::ranges::count(worker->record.strikes, strike.attempt, &Strike::attempt) > 0) return;
-  if (record_strike(cluster, *worker, strike)) tell_of_drain(cluster, job, *worker);
+  if (worker == nullptr || has_strike(*worker, strike)) return;
+  worker->record.strikes.push_back(strike);
+  cluster.touch(Singleton::roster);
+  if (std::ssize(worker->record.strikes) < kStrikesToDrain) return;
+  begin_drain(cluster, *worker, DrainCause::wrong_bits);
+  if (Job* const job = find(cluster.jobs, strike.attempt.job))
+    tell(cluster, *job, "machine",
+         fmt::format("{} is drained, since it has given wrong bits before; {}", name,
+                     way_back(*worker)));
 }
 
-void take_slip(Cluster& cluster, Worker& worker, const ProtectResult& result) {
-  if (!result.has_slipped) return;
-  // It names no attempt, so a solver's strike neither hides it nor takes it along when withdrawn.
-  const Strike strike{{result.dataset.job, Attempt(0)}, result.dataset.step};
-  const auto is_same = [&](const Strike& earlier) {
-    return earlier.attempt == strike.attempt && earlier.step == strike.step;
-  };
-  if (std::ranges::any_of(worker.record.strikes, is_same)) return;
-  const bool is_drained = record_strike(cluster, worker, strike);
-  Job* const job = find(cluster.jobs, result.dataset.job);
-  if (job == nullptr) return;
-  tell(cluster, *job, "machine",
-       fmt::format("{} gave wrong bits: it computed a wrong fragment of {}, which was not stored",
-                   worker.name(), result.dataset.text()));
-  if (is_drained) tell_of_drain(cluster, *job, worker);
+void take_slip(Cluster& cluster, const Worker& worker, const ProtectResult& result) {
+  const Strike strike{{result.dataset.job, kSlip}, result.dataset.step};
+  if (!result.has_slipped || has_strike(worker, strike)) return;
+  if (Job* const job = find(cluster.jobs, result.dataset.job))
+    tell(cluster, *job, "machine",
+         fmt::format("{} gave wrong bits: it computed a wrong fragment of {}, which was not stored",
+                     worker.name(), result.dataset.text()));
+  add_strike(cluster, worker.name(), strike);
 }
 
 void withdraw_strike(Cluster& cluster, const NodeName& name, const AttemptId& attempt) {

@@ -8,9 +8,9 @@
 namespace millrace::leader {
 
 // Each attempt counts once. Nothing happens unless `name` is a listed worker's.
-void add_strike(Cluster& cluster, Job& job, const NodeName& name, const Strike& strike);
+void add_strike(Cluster& cluster, const NodeName& name, const Strike& strike);
 // If the worker says that it computed a wrong fragment. Each step of a job counts once.
-void take_slip(Cluster& cluster, Worker& worker, const ProtectResult& result);
+void take_slip(Cluster& cluster, const Worker& worker, const ProtectResult& result);
 void withdraw_strike(Cluster& cluster, const NodeName& name, const AttemptId& attempt);
 // The administrator's undo of a drain. Its earlier errors no longer count, even if yet to be
 // proven.

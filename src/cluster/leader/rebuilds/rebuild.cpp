@@ -154,7 +154,7 @@ std::string way_out(const Cluster& cluster, const Job& job, Step before) {
   const Job* const parent = find(cluster.jobs, start->job);
   if (parent == nullptr || parent->deleted || !parent->loss.since || parent->loss.can_be_rebuilt)
     return "";
-  const std::string way = how_to_branch(cluster, *parent, start->step);
+  const std::string way = way_out(cluster, *parent, start->step);
   return way.empty() ? "" : fmt::format("; its start is lost with job {}{}", parent->id, way);
 }
 
