@@ -99,12 +99,4 @@ where it now waits.
 ## Next
 
 - **A copy kept outside the cluster** is one more source in `latest_source`, and one more place for a rank to read its beginning.
-- **A job's goal and phase.** A job that has ended never runs now, so this is a mapping of fields:
-  1. Add `Goal {run, pause, cancel}`, which only `job_orders.cpp` writes. `active` is then "the goal is to run, and it has not
-     ended or been halted". `halt` also clears `active` for faults, so a halt needs its own phase.
-  2. Add `Phase = Waiting{cause} | Running{stop} | Halted{how}`. `Waiting` must tell apart what `is_restarting`, `is_pausing`,
-     `awaits_turn` and `is_displaced` now read from `state` and `was_queued`: it keeps its workers, it has lost them, or it is in the queue.
-  3. Make `start_attempt`, `stop_at_save`, `end_attempt`, `halt` and `enqueue` the only writers, and derive `state` in one function.
-     `show_if_stranded`, which pauses a finished job, then becomes a case of that function.
-  4. Go on storing `state`, `active` and `live` as derived values while leaders of 0.3.0 may read them, and map them back at load.
-     Most of `check_phase` in `invariants.cpp` then cannot fail, and can go.
+- **A job's goal and phase** have [their own entry](job-life.md).

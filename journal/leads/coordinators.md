@@ -36,4 +36,4 @@
 | Just after `accept-loss`, `protection` counted workers that were long gone, and `export` exited 1 | Seen again, with workers that had restarted on other ports. [`export` now waits](../bugs/export-fails-just-after-accept-loss.md) for them. `protection` still counts a worker until it is overdue, as under any new leader |
 | `deleters` outlasts a repair, and could add up across restores | Reproduced, and [fixed](../bugs/deleters-add-up-across-restores.md) |
 | A replaced coordinator and its successor may both stay out if one peer still resolves the name to the old machine | By reading only |
-| A word that a worker has deleted an archived dataset lapses after 3 s without a call. Over 1,200 workers call less often, so the words of all holders may never stand together | By reading only. Nothing is lost: `export` waits, and `forget` ends that |
+| A word that a worker has deleted an archived dataset lapses after 3 s without a call. Over 1,200 workers call less often, so the words of all holders may never stand together | [Fixed](../bugs/word-of-a-deletion-lapses-between-heartbeats.md) |
