@@ -1,0 +1,73 @@
+// The leader's processor time for the care of stored data, with 10,000 workers and four datasets.
+// Nothing is stored, so the packing of manifests is not counted.
+#include <ctime>
+
+#include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/repair.hpp"
+#include "cluster/leader/machines/health.hpp"
+
+namespace millrace::leader {
+namespace {
+
+constexpr Index kWorkers = 10'000;
+constexpr Index kDatasets = 4;
+
+void populate(Cluster& cluster) {
+  std::vector<NodeName> names;
+  for (Index number = 0; number < kWorkers; ++number)
+    greet(cluster, {.name = names.emplace_back(fmt::format("node{}", number)),
+                    .rack = fmt::format("rack{}", number / 20)});
+  update_storage(cluster);
+  DatasetRecord record;
+  for (const Placement& placement : place_shards(names, cluster.storage))
+    record.manifest.shards.push_back({.rank = Rank(std::ssize(record.manifest.shards)),
+                                      .bytes = 500'000'000,
+                                      .placement = placement});
+  for (Index step = 1; step <= kDatasets; ++step) {
+    record.manifest.id = {"1", Attempt(1), Step(step)};
+    adopt(cluster, record);
+  }
+}
+
+// Every repair succeeds at once.
+void pass(Cluster& cluster, Repairer& repairer, double seconds) {
+  for (const double end = cluster.now + seconds; cluster.now < end;) {
+    cluster.date = cluster.now += 0.1;
+    repairer.on_tick();
+    for (const NodeName& name : std::exchange(cluster.to_order, {})) {
+      Worker& worker = cluster.workers.at(name);
+      while (!worker.repairs.empty()) {
+        const auto& [id, repair] = *worker.repairs.begin();
+        repairer.take_report(worker, {id, {.sound = nodes_of(repair.task.record.placement)}});
+      }
+    }
+  }
+}
+
+void measure(std::string_view what, const std::function<void()>& work) {
+  const std::clock_t began = std::clock();
+  work();
+  fmt::print("{:<32}{:8.3f} s\n", what, static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC);
+}
+
+void measure_all() {
+  Cluster cluster;
+  populate(cluster);
+  Repairer repairer(cluster);
+  measure("a new leader's first second", [&] { pass(cluster, repairer, 1); });
+  measure("five minutes of scrubbing", [&] { pass(cluster, repairer, 300); });
+  measure("a crash and its repairs", [&] {
+    mark_down(cluster, cluster.workers.at("node5000"), "it crashed");
+    update_storage(cluster);
+    pass(cluster, repairer, 15);
+  });
+  measure("1,000 workers restart", [&] {
+    for (Index number = 0; number < 1000; ++number)
+      on_restart(cluster, cluster.workers.at(fmt::format("node{}", number)), false);
+  });
+}
+
+}  // namespace
+}  // namespace millrace::leader
+
+int main() { millrace::leader::measure_all(); }
