@@ -148,6 +148,17 @@ class LostBuildSchedule {
     return manifest.header.scalars.at("field");
   }
 
+  // Joined records must be kept in place of their parts.
+  void follow_joins() {
+    for (const DatasetId& id : world_.store.kept) {
+      if (!term_that_joins(id) || kept_.contains(id)) continue;
+      const auto record = leader::unpack<leader::DatasetRecord>(
+          world_.store.state.files.at(leader::dataset_key(id)));
+      for (const DatasetId& part : record.replaces)
+        if (kept_.erase(part) > 0) kept_.insert(id);
+    }
+  }
+
   // Only steps that were never saved may be given up, and only on a user's word.
   void watch() {
     if (std::exchange(batches_, world_.store.batches) == world_.store.batches) return;
@@ -156,6 +167,7 @@ class LostBuildSchedule {
               gap.saved_step);
     for (const auto& [branch, save] : saves_)
       require(progress_of(world_.store, branch)->save == save, "job {} has another save", branch);
+    follow_joins();
     for (const DatasetId& id : kept_)
       require(world_.store.kept.contains(id), "{} was let go", id.text());
     for (const auto& [key, manifest] : world_.store.manifests)

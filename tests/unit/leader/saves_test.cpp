@@ -25,7 +25,8 @@ TEST(Saves, JobsLearnHowOftenMachinesFailAndANewLeaderRemembers) {
 TEST(Saves, HundredsOfSmallOnesAreRebuiltInSeconds) {
   World world(6, 1);
   Case settings = small_case(1, 800, 4);
-  settings.output.probes = {{1, 0, 1}};
+  world.machines.saves_each_snapshot = true;
+  for (int time = 4; time <= 800; time += 4) settings.output.snapshot_times.push_back(time);
   const JobId job = world.submit(settings);
   world.run_until(job, "finished", 400);
   ASSERT_GE(world.store.manifests.size(), 200);
