@@ -45,9 +45,12 @@ constexpr double kWhollyLong = 0.1;
 constexpr double kMostEddyTurn = 0.18;
 // For accuracy too: the part of its range by which diffusion may change a mean profile in a step.
 constexpr double kMostSettling = 0.1;
-// Grid noise shows in dt div(u) before a projection long before it shows in the speeds. With one
-// solve a step, turbulence has 0.05 to 0.4, and an explosion begins at about 2.
+// Grid noise shows in dt div(u) before a projection long before it shows in the speeds.
 constexpr double kMostDivergence = 0.5;
+// A burst makes far more of that in a few thin cells, where it does no harm. So the worst cell
+// counts only up to this multiple of the rms, and otherwise by this share (journal/bursts.md).
+constexpr double kPeakOverRmsOfNoise = 40;
+constexpr double kShareOfLoneDivergence = 1.0 / 16;
 // The pressure is extrapolated from the last two steps.
 constexpr double kFastestGrowth = 1.1;
 // The largest step times viscous eigenvalue in x and z together.
@@ -130,6 +133,11 @@ double cube(double x) { return x * x * x; }
 double most_shear(const Case& settings) {
   const auto is_finer = [](const ScalarSettings& scalar) { return scalar.prandtl > 1; };
   return std::ranges::any_of(settings.scalars, is_finer) ? kMostShear : kMostShearOfCoarseGrid;
+}
+
+double grid_noise(Peaks peaks) {
+  const double least = std::max(peaks.lasting, kShareOfLoneDivergence) * peaks.divergence;
+  return std::min(peaks.divergence, std::max(least, kPeakOverRmsOfNoise * peaks.rms_divergence));
 }
 
 double rate_for_shear(Peaks peaks, double most) {
@@ -236,7 +244,7 @@ double StepSize::choose(Peaks peaks, double previous) const {
                    std::min(peaks.settling / (kMostSettling * scale_), resolving)});
   if (previous > 0) {
     // The divergence goes as the fourth power of the step.
-    const double excess = std::sqrt(std::sqrt(previous * peaks.divergence / kMostDivergence));
+    const double excess = std::sqrt(std::sqrt(previous * grid_noise(peaks) / kMostDivergence));
     rate = std::max(rate, std::max(excess, 1 / kFastestGrowth) / previous);
   }
   return rate * longest_ > 1 ? 1 / rate : longest_;
@@ -246,7 +254,7 @@ bool StepSize::accepts(Peaks peaks, double step) const {
   return fixed_ ||
          (step * peaks.speed < kMostOvershoot * kDefaultCfl &&
           step * peaks.broad_lag < kMostOvershoot * kMostLag &&
-          step * peaks.divergence < kMostDivergenceOfAll && step * peaks.drag < 2 * kMostDrag);
+          step * grid_noise(peaks) < kMostDivergenceOfAll && step * peaks.drag < 2 * kMostDrag);
 }
 
 bool StepSize::is_runaway(double speed) const {

@@ -8,8 +8,13 @@ namespace millrace::inline cases {
 inline constexpr double kDefaultCfl = 2.6;
 // Advection in y is explicit up to this CFL number. The rest of v, its *excess*, is implicit.
 inline constexpr double kExplicitCflInY = 1;
+// Where u and w are fast, that limit falls, to keep a cell's whole explicit CFL number under the
+// first of these. It never falls under the second, so that a slow v needs no look at u and w.
+inline constexpr double kMostExplicitCfl = 2;
+inline constexpr double kLeastExplicitCflInY = 0.25;
 
-// The share of that which counts in a cell's lag. The relaxation damps the waves that v turns most.
+// The share of v's explicit part which counts in a cell's lag. The relaxation damps the waves that
+// v turns most.
 inline constexpr double kShareOfVInLag = 0.5;
 // A long step bears less damping where the mean flow is fast.
 inline constexpr double kShareOfSweep = 0.8;
@@ -17,11 +22,11 @@ inline constexpr double kShareOfSweep = 0.8;
 // stress.
 inline constexpr double kMostStiffnessInFloat = 1e4;
 
-// What a flow asks of the step. A cell's *speed* is |u|/dx + |w|/dz, plus the explicit part of
-// |v|/dy. Its *lag* is the speed with which it carries the stages' divergence: the same, less
-// kMeanFlowShare of the mean flow, and with kShareOfVInLag of v's part. A *broad* value is a
-// plane's mean plus two standard deviations. A plane's *damping* is the highest rate of its
-// explicit diffusion and drag.
+// What a flow asks of the step. A cell's *speed* is |u|/dx + |w|/dz, plus |v|/dy as far as
+// kExplicitCflInY and kMostExplicitCfl allow. Its *lag* is the speed with which it carries the
+// stages' divergence. That lacks kMeanFlowShare of the mean flow, and has kShareOfVInLag of |v|/dy
+// up to kExplicitCflInY. A *broad* value is a plane's mean plus two standard deviations. A plane's
+// *damping* is the highest rate of its explicit diffusion and drag.
 struct Peaks {
   // The largest in any cell.
   double speed = 0;
@@ -42,10 +47,13 @@ struct Peaks {
   double turbulence = 0;   // see turbulence_of
   double shear = 0;        // of the mean flow, between any two planes
   double settling = 0;     // see settling_rate
-  double divergence = 0;   // just before the last projection
+  double divergence = 0;   // the largest, just before the last projection
   double frequency = 0;    // of the forces' waves that depend on the flow, or their rate of growth
   double drag = 0;         // the rate at which the forces damp a gust
   double wall_change = 0;  // see wall_change_rate
+  // Over all cells, just before the last projection. A step with no term for gusts cannot bear a
+  // burst's divergence, and gives the largest here too.
+  double rms_divergence = 0;
   // About the most that the last step can have made or lost of the kinetic energy in error. It is
   // a sum of squares, which round-off hardly moves. The energy's residual would magnify that.
   double false_energy = 0;

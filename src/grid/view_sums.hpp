@@ -16,6 +16,25 @@ BitSum<std::remove_const_t<T>> bit_sum(const BasicView<T>& view, Range y) {
   return sum;
 }
 
+// Of the ghost cells just past the view's end in x, and of those in z, at the heights `y`.
+template <class T>
+BitSum<std::remove_const_t<T>> sum_past_x(const BasicView<T>& view, Range y) {
+  const Box& box = view.box;
+  BitSum<std::remove_const_t<T>> sum = 0;
+  for (Index j = y.begin; j < y.end; ++j)
+    for (Index k = box.z.begin; k < box.z.end; ++k) sum += bits_of(view(j, k, box.x.end));
+  return sum;
+}
+template <class T>
+BitSum<std::remove_const_t<T>> sum_past_z(const BasicView<T>& view, Range y) {
+  const Box& box = view.box;
+  return bit_sum(view.sub({y, {box.z.end, box.z.end + 1}, box.x}), y);
+}
+template <class T>
+BitSum<std::remove_const_t<T>> sum_of_ghosts_ahead(const BasicView<T>& view, Range y) {
+  return sum_past_x(view, y) + sum_past_z(view, y);
+}
+
 // Of all their cells and profiles. Arrays with the same bits have the same sum, wherever they lie.
 inline std::uint64_t bit_sum(std::span<const NamedArray> arrays) {
   std::uint64_t sum = 0;

@@ -1,6 +1,5 @@
 #include "physics/band.hpp"
 
-#include "base/portable_math.hpp"
 #include "physics/scheme.hpp"
 
 namespace millrace::inline physics {
@@ -93,29 +92,13 @@ double Band::link_to_walls(int component, Index j) const {
          (j + 1 == grid_.ny() ? mirrors_[1] * link.above : 0);
 }
 
-RelaxationRow relaxation_row(const Case& settings, Index j, double lines) {
+double relaxation_diagonal(const Case& settings, Index j) {
   const Grid& grid = settings.grid;
-  const double in_plane = 2 / (grid.dx() * grid.dx()) + 2 / (grid.dz() * grid.dz());
-  // A link matters until it is far below `in_plane`, so it goes by equal factors.
-  const auto left_out = [&](Index face) {
-    const double flatness = grid.gap(face) * grid.gap(face) * in_plane;
-    if (lines == 0 || flatness >= 1) return 1.0;
-    return lines == 1 ? 0 : (1 - lines) * portable::pow(flatness, lines);
-  };
   const Links link = links_in_y(grid, kU, j);
-  RelaxationRow row{in_plane};
-  if (j > 0) {
-    const double part = left_out(j);
-    row.rest += part * link.below;
-    row.below = (1 - part) * link.below;
-  }
-  // An open channel's top is the centre of a closed one, where a joined link carries nothing.
-  if (j + 1 < grid.ny() || settings.walls.open) {
-    const double part = left_out(j + 1);
-    row.rest += part * link.above;
-    if (j + 1 < grid.ny()) row.above = (1 - part) * link.above;
-  }
-  return row;
+  // An open channel's top is the centre of a closed one.
+  const bool has_above = j + 1 < grid.ny() || settings.walls.open;
+  return 2 / (grid.dx() * grid.dx()) + 2 / (grid.dz() * grid.dz()) + (j > 0 ? link.below : 0) +
+         (has_above ? link.above : 0);
 }
 
 }  // namespace millrace::inline physics

@@ -48,16 +48,7 @@ class Band {
   Table<double> weight_;
 };
 
-// Plane j's row of the relaxation's equation: own x - below x[j - 1] - above x[j + 1] = -div, where
-// own is `rest` + `below` + `above`. Along lines, planes are joined where cells are flat, since
-// there a sweep that takes each cell by itself changes next to nothing. A link that is left out
-// stays in `rest`. `lines` goes from 0, for none, to 1.
-struct RelaxationRow {
-  double rest = 0;
-  double below = 0;
-  double above = 0;
-};
-
-RelaxationRow relaxation_row(const Case& settings, Index j, double lines);
+// The diagonal of minus the Laplacian in plane j. The relaxation divides the divergence by it.
+double relaxation_diagonal(const Case& settings, Index j);
 
 }  // namespace millrace::inline physics

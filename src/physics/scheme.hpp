@@ -60,14 +60,11 @@ constexpr double bend_on_first(const Stage& second) {
   return bend_on_third(second) * (node_after(second) / second.node - 1);
 }
 
-// The relaxation is solved along vertical lines only after a step whose *noise*, its size times its
-// largest divergence, was above the first of these. Lines matter only in strong bursts, and keep
-// planes out of the cache. They come in by degrees, or round-off would choose between two flows.
-inline constexpr double kNoiseThatNeedsLines = 0.1;
-inline constexpr double kNoiseOfWholeLines = 0.15;
-constexpr double share_of_lines(double noise) {
-  return std::clamp((noise - kNoiseThatNeedsLines) / (kNoiseOfWholeLines - kNoiseThatNeedsLines),
-                    0.0, 1.0);
-}
+// A gust carries the divergence that a wrong guess of the pressure makes, so the projection finds
+// it downstream of its cause. Corrected there, the guess would get worse with each step. So phi is
+// moved back upstream before it joins the pressure, by this share of the cells that the fluctuation
+// crosses in a step, along each axis. Up to kCalmCfl of a cell does not count (journal/bursts.md).
+inline constexpr double kGustShare = 0.35;
+inline constexpr double kCalmCfl = 0.25;
 
 }  // namespace millrace::inline physics

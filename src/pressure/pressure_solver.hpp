@@ -26,12 +26,11 @@ class PressureSolver {
   virtual BasicView<Real> field() = 0;
 
   // Replaces r by p. r has zero volume mean to round-off, and the constant in p is arbitrary but
-  // repeatable. Afterwards the ghost cells just behind the block in z and on both sides in x, but
-  // not their corners, hold the neighbours' values to round-off, though not always their bits.
-  // Every rank calls it.
+  // repeatable. Afterwards one ghost cell on each side in x and z, but not the corners, holds the
+  // neighbour's value to round-off, though not always its bits. Every rank calls it.
   //
-  // It takes the sum of the block's own cells as they were written, if that is known, and returns
-  // theirs as it leaves them. Throws WrongBits.
+  // It takes the sum of the block's own cells as they were written, if that is known. It returns
+  // theirs as it leaves them, plus sum_of_ghosts_ahead. Throws WrongBits.
   virtual BitSum<Real> solve(std::optional<BitSum<Real>> of_source) = 0;
   void solve() { solve(std::nullopt); }
 };

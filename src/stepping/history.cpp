@@ -69,10 +69,6 @@ PressureTimes History::pressure_times(Scheme scheme) const {
   return {-dt / 2, -dt - dt_before / 2};
 }
 
-double History::lines() const {
-  return inherited != 0 ? std::ceil(share_of_lines(noise)) : share_of_lines(noise);
-}
-
 double History::force_at(PressureGuess guess) const {
   return force - guess.older * (force - force_before);
 }

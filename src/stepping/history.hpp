@@ -31,7 +31,8 @@ struct History {
   double kinetic_energy = 0;
   double loss = 0;  // the dissipation, less the work of the walls and of the body forces
   double bulk_velocity = 0;
-  // The last step times its largest divergence before the projection. Format 1 ends before it.
+  // The last step times its largest divergence before the projection, which no later step
+  // reads. Format 1 ends before it.
   double noise = 0;
   // As in Peaks, of the step to the flow last measured. Format 2 ends before it.
   double energy_error = 0;
@@ -43,12 +44,10 @@ struct History {
   // For each scalar, as in next_bound.
   std::array<double, kMostScalars> scalar_bounds{-1, -1, -1, -1};
   // 1 from a save of an earlier format, for as long as its build's shown steps are repeated. That
-  // build took whole lines or none, and rounded some ghosts more coarsely.
+  // build rounded some ghosts more coarsely.
   Index inherited = 0;
   AccurateSteps accurate;  // for the next step. Format 5 ends before it
 
-  // For the relaxation of the next step.
-  double lines() const;
   // Of the next step, if it has this size.
   double long_share(double size) const { return inherited != 0 ? 0 : accurate.long_share(size); }
   PressureTimes pressure_times(Scheme scheme) const;

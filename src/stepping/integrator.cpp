@@ -101,9 +101,8 @@ bool Integrator<Real>::step_one_solve(double dt) {
   std::array<StageTask, kStages.size()> tasks;
   for (std::size_t n = 0; n < stages.size(); ++n) {
     const PressureGuess guess = pressure_times_.extrapolate(stages[n].node * dt);
-    tasks[n] = {
-        stages[n],        dt,        history_.force_at(guess), guess, end_of(n, dt, stages), n > 0,
-        history_.lines(), long_share};
+    tasks[n] = {stages[n], dt,        history_.force_at(guess), guess, end_of(n, dt, stages),
+                n > 0,     long_share};
   }
   PressureGuess mean = pressure_times_.extrapolate(dt / 2);
   mean.curved = long_share * pressure_times_.missed_curve(dt / 2);

@@ -102,12 +102,4 @@ ImplicitRow StageWeights::weigh_implicit(int component, Index j) const {
   return row;
 }
 
-void fill_relaxation(const Case& settings, double lines, std::span<BandRow> rows) {
-  for (Index j = 0; j < settings.grid.ny(); ++j) {
-    const auto [rest, below, above] = relaxation_row(settings, j, lines);
-    rows[j] = {below, above, rest};
-    eliminate(rows[j], j > 0 ? rows[j - 1].back : 0);
-  }
-}
-
 }  // namespace millrace::inline stepping

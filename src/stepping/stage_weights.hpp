@@ -18,7 +18,6 @@ struct StageTask {
   PressureGuess pressure;
   double end_time = 0;     // that of its result
   bool divergent = false;  // whether the stage before it went without a projection
-  double lines = 0;        // how far its relaxation joins flat cells
   double long_share = 0;   // of its step
 
   bool is_second() const { return has_older() && stage.share == 0; }  // of its step
@@ -52,8 +51,5 @@ struct StageWeights {
   double viscosity_;
   const Band& band_;
 };
-
-// Thomas's elimination of the relaxation's equation, with a row for each plane.
-void fill_relaxation(const Case& settings, double lines, std::span<BandRow> rows);
 
 }  // namespace millrace::inline stepping

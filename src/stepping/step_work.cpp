@@ -41,18 +41,21 @@ double cells_swept(const Box& block, Index stages, Index vector) {
   return static_cast<double>(cells) * block.size() / corner.size();
 }
 
-// The planes that the band or the relaxation joins. An excess of v is nearly always among them.
+// The planes that the band joins, or that are so thin that v often has an excess there.
 struct JoinedPlanes {
   double count = 0;
   double tallest_system = 0;
 };
 
 JoinedPlanes joined_planes(const Case& settings) {
-  const Band band(settings, StepSize(settings).longest());
+  constexpr double kCommonV = 3;  // in friction velocities
+  const double longest = StepSize(settings).longest();
+  const double crossed = kCommonV * settings.flow.expected_friction_velocity * longest;
+  const Band band(settings, longest);
   JoinedPlanes joined;
   double system = 0;
   for (Index j = 0; j < settings.grid.ny(); ++j) {
-    const bool joins = band.joins(j) || relaxation_row(settings, j, 1).below != 0;
+    const bool joins = band.joins(j) || settings.grid.dy(j) < crossed;
     system = joins ? system + 1 : 0;
     joined.count += joins ? 1 : 0;
     joined.tallest_system = std::max(joined.tallest_system, system);

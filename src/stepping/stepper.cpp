@@ -101,7 +101,8 @@ const SweepTotals& Stepper<Real>::predict(SweepPlan plan, const SplitFields<Real
                     older.fluctuations,
                     p,
                     p_before,
-                    {velocity, phi, 1 / projection.step, kExplicitCflInY / dt, kShareOfVInLag},
+                    {velocity, phi, 1 / projection.step, kExplicitCflInY / dt, kShareOfVInLag,
+                     kMostExplicitCfl / dt},
                     next_->fluctuations});
 
   // Extrapolation would let the arbitrary constant in p grow without bound.
@@ -115,6 +116,7 @@ const SweepTotals& Stepper<Real>::predict(SweepPlan plan, const SplitFields<Real
   tables_.verify();
   pressure_ = p;
   correction_ = {velocity, phi, projection.step, p, p_before, guess, -predicted_->corner_pressure};
+  if (plan.is_whole_step()) correction_.gusts = {kGustShare, kCalmCfl};
   const Stage last = plan.stages.empty() ? Stage{} : plan.stages.back().stage;
   drift_time_ = last.rate * dt;
   implicit_time_ = last.viscous.next * dt;

@@ -37,7 +37,8 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
       bend_stride(bend_stride_for(grid.ny())),
       spacings(tabulate(grid.ny(), [&](Index j) { return Spacing(grid, j); })),
       equations(settings),
-      relaxation(grid.ny()),
+      relaxation(
+          tabulate(grid.ny(), [&](Index j) { return 1 / relaxation_diagonal(settings, j); })),
       means(kStages.size() + 1, MeanFlow(kComponents + std::ssize(settings.scalars), grid.ny())),
       origins(means[0]),
       eddy_speeds(grid.ny()),
@@ -68,11 +69,6 @@ void SweepTables::prepare(const SweepPlan& given, const MeanFlow& older, const M
   plan = given;
   take_means(older, now);
   const Index stages = std::ssize(plan.stages);
-  for (const StageTask& task : plan.stages)
-    if (task.relaxes() && std::exchange(lines_, task.lines) != task.lines) {
-      fill_relaxation(settings_, task.lines, relaxation);
-      of_relaxation_ = checksum(bytes_of(std::span(relaxation)));
-    }
   threads.for_each(stages, [&](Index stage, int) {
     const StageTask& task = plan.stages[stage];
     weights[stage].prepare(task);
@@ -102,9 +98,7 @@ void SweepTables::prepare(const SweepPlan& given, const MeanFlow& older, const M
 }
 
 void SweepTables::verify() const {
-  const bool relaxation_holds =
-      !lines_ || checksum(bytes_of(std::span(relaxation))) == of_relaxation_;
-  if (digest() != prepared_ || !relaxation_holds) throw WrongBits("the weights of a step");
+  if (digest() != prepared_) throw WrongBits("the weights of a step");
 }
 
 std::uint64_t SweepTables::digest() const {
@@ -182,6 +176,14 @@ double SweepTables::swept_weight(Index j) const {
   if (plan.stages.empty()) return 0;
   const StageTask& first = plan.stages[0];
   return first.long_share * kSweptShare * means[0][kU][j] * first.dt / (2 * grid.dx());
+}
+
+RoomWeights SweepTables::room(int stage, Index j) const {
+  const double step = plan.stages[stage].dt / kExplicitCflInY;
+  return {kMostExplicitCfl / kExplicitCflInY,
+          kLeastExplicitCflInY / kExplicitCflInY,
+          {step * spacings[j].per_dx, step * spacings[j].per_dz},
+          {means[stage].at(j - 1), means[stage].at(j), means[stage].at(j + 1)}};
 }
 
 bool SweepTables::joins(Index j) const {

@@ -20,6 +20,8 @@ struct SweepPlan {
   bool measures = false;              // whether those are to be measured
   Step step;                          // the count of those before it
   bool delivers = false;              // whether its last are stored, surveyed, and then projected
+
+  bool is_whole_step() const { return stages.size() == kStages.size(); }
 };
 
 // For one scalar.
@@ -61,6 +63,7 @@ struct SweepTables {
   // As in PlaneCorrection. They are zero unless the sweep is a long step.
   CurvatureWeights curvature_weights(Index j) const;
   double swept_weight(Index j) const;
+  RoomWeights room(int stage, Index j) const;
 
   const Grid& grid;
   const FlowSettings& flow;
@@ -73,8 +76,8 @@ struct SweepTables {
   MeanEquations equations;
 
   SweepPlan plan;
-  std::vector<BandRow> relaxation;
-  std::vector<MeanFlow> means;  // that go into each stage, and that come out of the last
+  const Table<double> relaxation;  // one over its diagonal, for each plane
+  std::vector<MeanFlow> means;     // that go into each stage, and that come out of the last
   // What those count from. In double, a scalar's origin is its profile as the sweep begins, so
   // that the stages round only its change. All other origins are zero.
   MeanFlow origins;
@@ -104,11 +107,9 @@ struct SweepTables {
   void prepare_bends(const StageTask& second, const StageMeans& around);
 
   const Case& settings_;
-  MeanFlow older_;                   // the means before the first stage's, from `origins`
-  MeanFlow whole_;                   // scratch for the forces, which read whole means
-  std::uint64_t prepared_ = 0;       // the digest
-  std::optional<double> lines_;      // of `relaxation`
-  std::uint64_t of_relaxation_ = 0;  // its checksum, if there are `lines_`
+  MeanFlow older_;              // the means before the first stage's, from `origins`
+  MeanFlow whole_;              // scratch for the forces, which read whole means
+  std::uint64_t prepared_ = 0;  // the digest
 };
 
 }  // namespace millrace::inline stepping

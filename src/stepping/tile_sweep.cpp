@@ -8,8 +8,6 @@ namespace millrace::inline stepping {
 namespace {
 
 static_assert(std::ssize(kStages) == kMostStages);
-static_assert(std::ranges::count(kStages, 0.0, &Stage::relaxation) + 1 >= kMostStages,
-              "a sweep keeps track of only one stage's relaxation");
 
 constexpr int kLevels = kMostStages + 1;
 // At worst the whole height is one system, and a stage holds its older, now, next and backs.
@@ -46,12 +44,10 @@ void TileSweep<Real>::run(const SweepFields<Real>& fields, const Tile& tile) {
     levels_[n].last_fast = kNoFace;
   }
   pressure_.restart_at(0, patch_of(1));
-  relaxing_ = {};
 
   while (levels_[stages()].used < ny_) {
     bool moved = try_delivery();
-    for (int stage = stages() - 1; stage >= 0 && !moved; --stage)
-      moved = try_stage(stage) || try_relaxation(stage);
+    for (int stage = stages() - 1; stage >= 0 && !moved; --stage) moved = try_stage(stage);
     if (moved)
       release_sheets();
     else
@@ -184,7 +180,8 @@ bool TileSweep<Real>::try_stage(int stage) {
   Level& now = levels_[stage];
   Level& next = levels_[stage + 1];
   const Index j = now.used;
-  if (j + 1 >= now.finished || (weights.task.relaxes() && j >= relaxing_.begin)) return false;
+  if (j + 1 >= now.finished) return false;
+  if (weights.task.relaxes()) relax(stage, j);
   const Patch patch = patch_of(stage + 1);
 
   const MomentumSheets<Real> sheets = begin_plane(stage, j);
@@ -199,8 +196,8 @@ bool TileSweep<Real>::try_stage(int stage) {
 
   // v is carried by the mean of two faces, so a fast face joins the three planes around it.
   const bool last = now.used == ny_;
-  const bool fast = !last && flag_fast_cells(now.sheets[j + 1], weights.fastest_explicit_v[j + 1],
-                                             patch, now.fast()[j + 1]);
+  const bool fast = !last && flag_fast_cells(sheets.now, weights.fastest_explicit_v[j + 1],
+                                             tables_.room(stage, j), patch, now.fast()[j + 1]);
   const bool joined = now.last_fast == j || fast || tables_.joins(j + 1);
   if (fast) now.last_fast = j + 1;
   if (last) next.sheets.add();  // for the upper wall's ghosts
@@ -327,7 +324,8 @@ void TileSweep<Real>::eliminate(int stage, Index j) {
     if (wall.inside == j) fill_ghosts(stage + 1, wall, true);
   const ImplicitSystem<Real> system = system_of(stage, j);
   const Excess<Real> excess{now.fast()[j - 1] | now.fast()[j] | now.fast()[j + 1],
-                            now.sheets.around(j), older_of(stage).around(j), now.sheets.around(j)};
+                            now.sheets.around(j), older_of(stage).around(j), now.sheets.around(j),
+                            tables_.room(stage, j)};
   now.solve.eliminate(system, excess);
   for (ScalarSweep<Real>& scalar : scalars_) scalar.eliminate(stage, system, excess);
 }
@@ -376,42 +374,17 @@ void TileSweep<Real>::add_wall_patterns(int level, const Wall& wall) {
   }
 }
 
-// Adds -relaxation / dt times the solution for the divergence to the stage's pressure.
+// Adds -relaxation / dt times the divergence, over the Laplacian's diagonal, to a stage's pressure.
 template <class Real>
-bool TileSweep<Real>::try_relaxation(int stage) {
+void TileSweep<Real>::relax(int stage, Index j) {
   const StageTask& task = tables_.weights[stage].task;
-  const Index j = relaxing_.end;
-  if (!task.relaxes() || j + 1 >= levels_[stage].finished) return false;
-  const std::vector<BandRow>& rows = tables_.relaxation;
-  const BandRow& row = rows[relaxing_.end++];
   Patch patch = patch_of(stage);
   --patch.rows.end;
-  constexpr int kSolution = kComponents - 1;
-  const auto pressure = [&](Index plane) { return pressure_[plane].slots[stage - 1]; };
-  const auto solution = [&](Index plane) { return pressure_[plane].slots[kSolution]; };
-  const auto eliminate = [&](int slot, double weight, const Real* from) {
-    pressure_.change(j, slot, [&] {
-      add_divergence(pressure_[j].slots[slot], weight, from,
-                     -row.pivot * task.stage.relaxation / task.dt, levels_[stage].sheets.around(j),
-                     tables_.spacings[j], patch);
-    });
-  };
-
-  if (row.lower == 0 && row.upper == 0) {
-    eliminate(stage - 1, 1, pressure(j));
-  } else {
-    eliminate(kSolution, row.pivot * row.lower, row.lower != 0 ? solution(j - 1) : pressure(j));
-    if (row.upper != 0) return true;
-    for (Index plane = j; plane >= relaxing_.begin; --plane)
-      pressure_.change(plane, kSolution, [&] {
-        pressure_.change(plane, stage - 1, [&] {
-          substitute_and_add(solution(plane), rows[plane].back, solution(std::min(plane + 1, j)),
-                             pressure(plane), patch);
-        });
-      });
-  }
-  relaxing_.begin = j + 1;
-  return true;
+  pressure_.change(j, stage - 1, [&] {
+    add_divergence(pressure_[j].slots[stage - 1],
+                   -tables_.relaxation[j] * task.stage.relaxation / task.dt,
+                   levels_[stage].sheets.around(j), tables_.spacings[j], patch);
+  });
 }
 
 template <class Real>
@@ -422,6 +395,8 @@ bool TileSweep<Real>::try_delivery() {
   if (tables_.plan.delivers) {
     Delivery<Real> delivery = fields_->delivery;
     const Box box{{j, j + 1}, tile_.z, tile_.x};
+    delivery.ends_x = box.x.end == delivery.divergence.box.x.end;
+    delivery.ends_z = box.z.end == delivery.divergence.box.z.end;
     for (BasicView<Real>& field : delivery.velocity) field = field.sub(box);
     delivery.divergence = delivery.divergence.sub(box);
     DeliveredBits<Real> bits =

@@ -52,10 +52,10 @@ class TileSweep {
 
   // Each does its work on one more plane, or returns false if that is not ready.
   bool try_stage(int stage);
-  bool try_relaxation(int stage);
   bool try_delivery();
   void open_plane();
 
+  void relax(int stage, Index j);
   MomentumSheets<Real> begin_plane(int stage, Index j);
   void advance(int stage, Index j, const MomentumSheets<Real>& sheets);
   void add_terms(int stage, Index j, Patch patch);
@@ -92,14 +92,13 @@ class TileSweep {
   SheetPool<Real> pool_;
   std::vector<Level> levels_;
   SheetQueue<Real> older_;     // only if it comes from memory
-  SheetQueue<Real> pressure_;  // a slot for each later stage's guess, and one for the relaxation
+  SheetQueue<Real> pressure_;  // a slot for each later stage's guess
   SheetPool<Real> scalar_pool_;
   std::vector<ScalarSweep<Real>> scalars_;
 
   const SweepFields<Real>* fields_ = nullptr;
   Tile tile_;
   Patch own_;
-  Range relaxing_;  // planes whose system is not yet solved; those below have their final pressure
 };
 
 }  // namespace millrace::inline stepping

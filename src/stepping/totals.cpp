@@ -22,6 +22,7 @@ enum JobValue {
   kPullZ,
   kBendOfVelocity,
   kBendOfPressure,
+  kSquaredDivergence,
   kSignal,
   kCornerPressure,
   kDivergenceOfFirst,
@@ -110,9 +111,9 @@ void Totals::start(const SweepTables& tables, int signal, double corner_pressure
     std::ranges::copy(
         std::array{first.departure, first.squared_departure, first.squared_gradient,
                    first.squared_v, work.of_forces, work.of_walls, work.pull.u, work.pull.w,
-                   bends.of_velocity, bends.of_pressure, 0.0, 0.0, first.largest_divergence,
-                   last.largest_divergence, last.largest_speed, last.largest_lag,
-                   first.largest_squared_gradient},
+                   bends.of_velocity, bends.of_pressure, last.squared_divergence, 0.0, 0.0,
+                   first.largest_divergence, last.largest_divergence, last.largest_speed,
+                   last.largest_lag, first.largest_squared_gradient},
         &plane_values_[kJobValues * j]);
   });
   double* job = this->job();
@@ -215,6 +216,10 @@ void Totals::finish_planes(const SweepTables& tables) {
   const double share = 1 / static_cast<double>(grid.nx * grid.nz);
   Peaks peaks{
       .speed = job[kLargestSpeed], .lag = job[kLargestLag], .divergence = job[kDivergenceOfLast]};
+  peaks.rms_divergence =
+      tables.plan.is_whole_step()
+          ? std::sqrt(job[kSquaredDivergence] / static_cast<double>(grid.points()))
+          : peaks.divergence;
   double all_speeds = 0;
   stirring_ = 0;
   for (Index j = 0; j < grid.ny(); ++j) {

@@ -107,7 +107,7 @@ class Plane {
         spare_line_(scratch),
         work_(scratch + stride_),
         cached_(shape.plane_stride() * Index{sizeof(Real)} <= kLargestCachedPlane),
-        next_plane_(cached_ ? next : nullptr, shape.plane_stride() - stride_,
+        next_plane_(cached_ ? next : nullptr, shape.spare_line_at(),
                     ceil_div(shape.x.cells, kPair) + shape.z_groups()) {}
 
   void forward() {
@@ -142,11 +142,18 @@ class Plane {
     for (Index i = 0; i < width; i += kPair) inverse_in_z(i, i + kPair <= width);
 
     Real* const ghosts = line(-1);
+    const Real* const jumps_ahead = first_ + shape_.spare_line_at();
     const Real* const last = line(shape_.z.period - 1);
     for (Index i = 0; i < width; i += kWidth<Real>)
       store(shape_.z.is_periodic() ? load_real(last + i)
                                    : load_real(ghosts + i) - load_real(last + i),
             ghosts + i);
+    for (Index i = 0; i < width; i += kWidth<Real>) {
+      Real* const ahead = line(shape_.z.cells) + i;
+      const auto start = load_real(line(0) + i);
+      const auto continued = shape_.z.cells < shape_.z.period ? load_real(ahead) : hn::Neg(start);
+      store(shape_.z.is_periodic() ? start : load_real(jumps_ahead + i) + continued, ahead);
+    }
     for (Index k = 0; k < shape_.z.cells; ++k) {
       const Real end = line(k)[shape_.x.period - 1];
       line(k)[-1] = shape_.x.is_periodic() ? end : x_jumps[k * kPair] - end;

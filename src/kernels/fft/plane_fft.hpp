@@ -33,10 +33,10 @@ class PlaneFft {
   // plane to bring into cache meanwhile.
   void forward(Real* plane, Real* scratch, const Real* next) const;
 
-  // Also continues the values into the ghost cells: one behind in z, and one each way in x. Where x
-  // is anti-periodic, those in x then gain `x_jumps`. A line's are a bundle after the last line's,
-  // and the one ahead is a vector after the one behind. Where z is anti-periodic, the ghost line
-  // gains what it held before.
+  // Also continues the values into one ghost cell each way. Where x is anti-periodic, those in x
+  // then gain `x_jumps`. A line's are a bundle after the last line's, and the one ahead is a vector
+  // after the one behind. Where z is anti-periodic, the ghost line behind gains what it held
+  // before, and the one ahead gains the shape's spare line.
   void inverse(Real* plane, const Real* x_jumps, Real* scratch, const Real* next) const;
 
   // The inverse in x alone, from a quad for each wavenumber. Line 2 n + a comes from lane n of

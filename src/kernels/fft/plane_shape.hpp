@@ -44,6 +44,10 @@ struct PlaneShape {
   }
   // A ghost cell follows a line's cells, and its last place is the ghost before the next line.
   Index line_stride() const;
+  // Of a line after all the cells and the spectrum, which no transform touches.
+  Index spare_line_at() const {
+    return std::max(2 * z.wavenumbers() * line_stride(), quad_at(0, z_groups()));
+  }
   Index plane_stride() const;
   Index quad_at(Index x_wavenumber, Index z_group) const {
     return (z_group * x.wavenumbers() + x_wavenumber) * kQuadOf<Real>;
@@ -59,8 +63,7 @@ Index PlaneShape<Real>::line_stride() const {
 
 template <class Real>
 Index PlaneShape<Real>::plane_stride() const {
-  const Index lines = 2 * z.wavenumbers() * line_stride();
-  return (line_stride() + std::max(lines, quad_at(0, z_groups()))) | kVectorValues<Real>;
+  return (2 * line_stride() + spare_line_at()) | kVectorValues<Real>;
 }
 
 }  // namespace millrace::inline kernels

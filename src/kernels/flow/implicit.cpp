@@ -7,7 +7,7 @@
 #define HWY_TARGET_INCLUDE "kernels/flow/implicit.cpp"
 #include <hwy/foreach_target.h>
 // foreach_target.h comes first.
-#include "kernels/flow/lanes-inl.hpp"
+#include "kernels/flow/gusts-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace millrace::inline kernels::HWY_NAMESPACE {
@@ -25,18 +25,23 @@ constexpr Index place_of(Index number) {
 }
 
 template <class Real>
-HWY_FLATTEN bool flag_fast_cells(Sheet<Real> velocity, double limit, Patch patch,
-                                 CellFlags& flags) {
+HWY_FLATTEN bool flag_fast_cells(const Stencil<Real>& velocity, double limit,
+                                 const RoomWeights& room, Patch patch, CellFlags& flags) {
   constexpr Index kVector = kVectorValues<Real>;
   const Spread<Real> all;
-  const Vector<Real> most = all(limit);
+  const Vector<Real> slow = all(limit) * all(room.least);
+  const RoomWeights weights = room;  // a copy, which no store can change
   const Index first = patch.cells.begin - 1;
   flags = {};
   bool any = false;
   for (Index row = patch.rows.begin - 1; row < patch.rows.end; ++row) {
-    const Real* v = velocity.line(kV, row);
+    const Real* v = velocity.above.line(kV, row);
     for (Index i = first & -kLanes<Real>; i < patch.cells.end; i += kLanes<Real>) {
-      const auto above = hn::Abs(load(v + i)) > most;
+      const Vector<Real> speed = hn::Abs(load(v + i));
+      if (hn::AllFalse(LanesOf<Real>(), speed > slow)) continue;
+      const Cells<Real> cells{velocity, row, i};
+      const auto above = speed > all(limit) * hn::Min(room_at(cells, {}, weights),
+                                                      room_at(cells, along(kV), weights));
       if (HWY_LIKELY(hn::AllFalse(LanesOf<Real>(), above))) continue;
       const auto cell = hn::Iota(LanesOf<Real>(), 0) + all(i);
       const auto fast = hn::And(above, hn::And(cell >= all(first), cell < all(patch.cells.end)));
@@ -188,6 +193,13 @@ class ImplicitLines {
     // Sheets in main memory may have another pitch. A row's first vector is the one before cell 0.
     const Index k = kExcess ? (place + kVector + kMargin * pitch_) / pitch_ - kMargin : 0;
     const Index i = place - k * pitch_;
+    const auto room = [&](Shift shift) HWY_ATTR {
+      return kExcess ? room_at(Cells<Real>{excess.carrier, k, i}, shift, excess.room) : all(1);
+    };
+    // Of the cells behind along each axis, and then of these.
+    constexpr int kOwn = kComponents;
+    const std::array<Vector<Real>, kOwn + 1> rooms{room(-along(kU)), room(-along(kV)),
+                                                   room(-along(kW)), room({})};
     auto differs = hn::FirstN(LanesOf<Real>(), 0);
 #pragma GCC unroll 3
     for (int c = 0; c < kSlots; ++c) {
@@ -208,7 +220,11 @@ class ImplicitLines {
             v = all(-side.y) * Cells<Real>{excess.carrier, k, i}.at(kV, face);
           else
             v = all(side.y < 0 ? 0.5 : -0.5) * (now.at(kV, face - along(c)) + now.at(kV, face));
-          const Vector<Real> inflow = v - hn::Min(hn::Max(v, all(-limit)), all(limit));
+          const Vector<Real> other = kScalar   ? room(side)
+                                     : c == kV ? rooms[side.y < 0 ? kV : kOwn]
+                                               : rooms[c];
+          const Vector<Real> inflow = beyond(
+              v, all(0.5) * (all(limit) * other + all(limit) * (c == kV ? other : rooms[kOwn])));
           const auto pair = [&](const Cells<Real>& cells) HWY_ATTR {
             return kScalar ? cells.at(c, side) + cells.at(c) : cells.at(c, side) - cells.at(c);
           };
@@ -277,8 +293,9 @@ void eliminate(BandRow& row, double back_below) {
 MILLRACE_IN_BOTH_PRECISIONS(eliminate);
 
 template <class Real>
-bool flag_fast_cells(Sheet<Real> velocity, double limit, Patch patch, CellFlags& flags) {
-  return MILLRACE_CHOSEN(flag_fast_cells<Real>)(velocity, limit, patch, flags);
+bool flag_fast_cells(const Stencil<Real>& velocity, double limit, const RoomWeights& room,
+                     Patch patch, CellFlags& flags) {
+  return MILLRACE_CHOSEN(flag_fast_cells<Real>)(velocity, limit, room, patch, flags);
 }
 MILLRACE_IN_BOTH_PRECISIONS(flag_fast_cells);
 

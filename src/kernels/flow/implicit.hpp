@@ -28,9 +28,19 @@ struct BandRow {
 template <class Real = double>
 void eliminate(BandRow& row, double back_below);
 
-// The excess of a velocity v is what is left of it after clamping it to +-limit. Its inflow through
-// a side of a volume, times on_next, adds to that side's weight in A, and `r` gains inflow times
-// on_older (n - c of `older`) - (on_older + on_next) (n - c of `now`).
+// A cell's *room* for explicit advection in y is `most` less its Courant number in x and z, clamped
+// between `least` and 1.
+struct RoomWeights {
+  double most = 0;
+  double least = 0;
+  Horizontal per_length;            // the step over the cell's sides
+  std::array<Horizontal, 3> means;  // of the planes below, here and above
+};
+
+// The excess of a velocity v is what is left of it after clamping it to +-limit times the mean room
+// of the cells that the volume's side touches: from within, or for a scalar from both sides. Its
+// inflow through a side of a volume, times on_next, adds to that side's weight in A, and `r` gains
+// inflow times on_older (n - c of `older`) - (on_older + on_next) (n - c of `now`).
 //
 // For a scalar the excess is in flux form, so that it conserves: with d = next - now and
 // e = older - now, a side adds inflow (on_next (d of n + d of c) + on_older (e of n + e of c)).
@@ -81,10 +91,11 @@ class CellFlags {
   std::array<std::uint64_t, ceil_div(kOrigin + kSlotVectors, 64)> words_{};
 };
 
-// Flags wherever a face of the patch, or one just behind it, has |v| above `limit`. Returns false
-// if there is none.
+// Flags wherever an upper face of the patch, or one just behind it, has |v| above `limit` times the
+// room of either of its cells. Returns false if there is none.
 template <class Real>
-bool flag_fast_cells(Sheet<Real> velocity, double limit, Patch patch, CellFlags& flags);
+bool flag_fast_cells(const Stencil<Real>& velocity, double limit, const RoomWeights& room,
+                     Patch patch, CellFlags& flags);
 
 // The vectors of a plane whose `back` is not the band's. An excess makes it differ, and a few
 // planes higher it has the band's bits again.
@@ -112,6 +123,7 @@ struct Excess {
   Stencil<Real> now;
   Stencil<Real> older;    // `now` again in a first stage
   Stencil<Real> carrier;  // the velocity's `now`
+  RoomWeights room;
 };
 
 // The plane below, once it is eliminated. A system's first plane has none, and so no `rows`.

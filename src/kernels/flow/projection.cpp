@@ -2,11 +2,14 @@
 
 #include <hwy/cache_control.h>
 
+#include "grid/view_sums.hpp"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernels/flow/projection.cpp"
 #include <hwy/foreach_target.h>
 // foreach_target.h comes first.
 #include "kernels/flow/curvature-inl.hpp"
+#include "kernels/flow/gusts-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace millrace::inline kernels::HWY_NAMESPACE {
@@ -24,16 +27,23 @@ HWY_FLATTEN DeliveredBits<Real> deliver_plane(const Stencil<Real>& velocity, Hor
   const Vector<Real> of_mean = all(speed_of(mean_of_lag, spacing));
   const Vector<Real> scale = all(delivery.scale);
   const Vector<Real> limit_in_y = all(delivery.limit_in_y);
+  const Vector<Real> limit_with_v = all(delivery.limit_with_v);
   const Vector<Real> share_of_v = all(delivery.share_of_v);
   const Stencil<Real> planes = velocity;
   const Index count = own.cells.size();
   Bits<Real> of_fields;
   Bits<Real> of_divergence;
+  const Index faces = count + (delivery.ends_x ? 1 : 0);
+  const auto put = [&](Vector<Real> value, Real* to) HWY_ATTR {
+    of_fields.add(value);
+    hn::Stream(value, LanesOf<Real>(), to);
+  };
   for_each_group(own.rows, [&](Range rows, Index group) HWY_ATTR {
     LineSum<Real> u;
     LineSum<Real> w;
     LineSum<Real> lags;
     LineSum<Real> squared_lags;
+    LineSum<Real> squared_divergences;
     Vector<Real> largest_lag = all(0);
     Vector<Real> largest_speed = all(0);
     Vector<Real> largest_divergence = all(0);
@@ -42,6 +52,10 @@ HWY_FLATTEN DeliveredBits<Real> deliver_plane(const Stencil<Real>& velocity, Hor
       const std::array to{line(delivery.velocity[kU]), line(delivery.velocity[kV]),
                           line(delivery.velocity[kW])};
       Real* const to_divergence = line(delivery.divergence);
+      const auto end_of_u = [&](Index i) HWY_ATTR {
+        return hn::IfThenElseZero(hn::FirstN(LanesOf<Real>(), std::max<Index>(faces - i, 0)),
+                                  load(planes.here.line(kU, row) + i));
+      };
       along_line<Real>(count, [&](Index i, auto inside) HWY_ATTR {
         const Cells<Real> cells{planes, row, i};
         const auto speed_along = [&](int c, Horizontal stream) HWY_ATTR {
@@ -60,13 +74,15 @@ HWY_FLATTEN DeliveredBits<Real> deliver_plane(const Stencil<Real>& velocity, Hor
         const Vector<Real> surplus = inside(lag - of_mean);
         lags.add(surplus);
         squared_lags.add(surplus * surplus);
+        squared_divergences.add(divergence * divergence);
         largest_lag = hn::Max(largest_lag, lag);
-        largest_speed = hn::Max(largest_speed, inside(in_plane(mean) + in_y));
+        const Vector<Real> level = in_plane(mean);
+        largest_speed =
+            hn::Max(largest_speed, inside(hn::Max(level, hn::Min(level + in_y, limit_with_v))));
         largest_divergence = hn::Max(largest_divergence, hn::Abs(divergence));
 #pragma GCC unroll 3
         for (int c = 0; c < kComponents; ++c) {
-          of_fields.add(value[c]);
-          hn::Stream(value[c], LanesOf<Real>(), to[c] + i);
+          put(c == kU && i + kLanes<Real> > count ? end_of_u(i) : value[c], to[c] + i);
         }
         const Vector<Real> scaled = inside(scale * divergence);
         of_divergence.add(scaled);
@@ -75,10 +91,22 @@ HWY_FLATTEN DeliveredBits<Real> deliver_plane(const Stencil<Real>& velocity, Hor
         hn::BlendedStore(scaled, hn::FirstN(LanesOf<Real>(), std::max<Index>(count - i, 0)),
                          LanesOf<Real>(), to_divergence + i);
       });
+      for (Index i = round_up(count, kVectorValues<Real>); i < round_up(faces, kVectorValues<Real>);
+           i += kLanes<Real>)
+        put(end_of_u(i), to[kU] + i);
     }
-    groups[group] = {{u.total(), w.total()},      lags.total(),
-                     squared_lags.total(),        largest_lane(largest_lag),
-                     largest_lane(largest_speed), largest_lane(largest_divergence)};
+    groups[group] = {{u.total(), w.total()},
+                     lags.total(),
+                     squared_lags.total(),
+                     squared_divergences.total(),
+                     largest_lane(largest_lag),
+                     largest_lane(largest_speed),
+                     largest_lane(largest_divergence)};
+  });
+  along_line<Real>(delivery.ends_z ? count : 0, [&](Index i, auto inside) HWY_ATTR {
+    const BasicView<Real>& w = delivery.velocity[kW];
+    put(inside(load(planes.here.line(kW, own.rows.end) + i)),
+        w.first + own.rows.end * w.stride_z + i);
   });
   return {of_fields.total(), of_divergence.total()};
 }
@@ -97,6 +125,8 @@ HWY_FLATTEN CorrectionBits<Real> correct_plane(const Correction<Real>& correctio
   const Vector<Real> in_z = all(c.step * weight * spacing.per_dz);
   const Vector<Real> swept = all(plane.swept);
   const CurvatureWeights curvature_weights = plane.curvature;
+  const GustTerm<Real> gust_term(c.gusts, c.step, spacing);
+  BitSum<Real> of_far_u = 0;
   Bits<Real> of_fields, of_phi, of_p, of_p_before;
   Bits<Real> of_new_u, of_new_v, of_new_w, of_new_p;
   for (Index k = box.z.begin; k < box.z.end; ++k) {
@@ -105,8 +135,11 @@ HWY_FLATTEN CorrectionBits<Real> correct_plane(const Correction<Real>& correctio
     Real* w = c.velocity[kW].line(j, k);
     const Real* phi = c.phi.line(j, k);
     const Real* below = c.phi.line(std::max<Index>(j - 1, 0), k);  // v stays zero on the wall
-    const Real* above = to_above != 0 ? c.phi.line(j + 1, k) : phi;
+    const Real* above = j + 1 < box.y.end ? c.phi.line(j + 1, k) : phi;
     const Real* behind = c.phi.line(j, k - 1);
+    const Real* ahead = c.phi.line(j, k + 1);
+    const Real* far_w = c.velocity[kW].line(j, k + 1);
+    of_far_u += bits_of(u[box.x.size()]);
     const Real* p = c.p.line(j, k);
     Real* p_before = c.p_before.line(j, k);
     Vector<Real> before_behind = load(p_before - 1);  // each is read before it is overwritten
@@ -121,29 +154,39 @@ HWY_FLATTEN CorrectionBits<Real> correct_plane(const Correction<Real>& correctio
         store(value, line + i);
       };
       const Vector<Real> here = take(phi, of_phi);
-      put(take(u, of_fields) + multiply_add(in_x, load(phi + i - 1) - here, all(shift.u)), u,
-          of_new_u);
-      put(multiply_add(in_y, load(below + i) - here, take(v, of_fields)), v, of_new_v);
-      put(take(w, of_fields) + multiply_add(in_z, load(behind + i) - here, all(shift.w)), w,
-          of_new_w);
+      const Triple<Real> before{load(phi + i - 1), load(below + i), load(behind + i)};
+      const Triple<Real> after{load(phi + i + 1), load(above + i), load(ahead + i)};
+      const Triple<Real> near{
+          take(u, of_fields) + multiply_add(in_x, before[kU] - here, all(shift.u)),
+          multiply_add(in_y, before[kV] - here, take(v, of_fields)),
+          take(w, of_fields) + multiply_add(in_z, before[kW] - here, all(shift.w))};
+      const Vector<Real> of_gusts =
+          gust_term(near,
+                    {load(u + i + 1) + multiply_add(in_x, here - after[kU], all(shift.u)), all(0),
+                     load(far_w + i) + multiply_add(in_z, here - after[kW], all(shift.w))},
+                    {after[kU] - before[kU], after[kV] - before[kV], after[kW] - before[kW]});
+      put(near[kU], u, of_new_u);
+      put(near[kV], v, of_new_v);
+      put(near[kW], w, of_new_w);
       const Vector<Real> newer = take(p, of_p), older = take(p_before, of_p_before);
       const Vector<Real> curvature =
           curvature_of<Real>({load(p + i - 1), newer, load(p + i + 1)}, before_behind,
                              load(p_before + i + 1), curvature_weights);
       before_behind = load(p_before + i + kLanes<Real> - 1);
       const Vector<Real> guess = guess_of<Real>(c.guess, newer, older, curvature);
-      const Vector<Real> bend = multiply_add(all(to_below), load(below + i) - here,
-                                             all(to_above) * (load(above + i) - here));
-      const Vector<Real> miss =
-          multiply_add(swept, load(phi + i + 1) - load(phi + i - 1), here - bend);
+      const Vector<Real> bend =
+          multiply_add(all(to_below), before[kV] - here, all(to_above) * (after[kV] - here));
+      const Vector<Real> miss = multiply_add(swept, after[kU] - before[kU], here - bend + of_gusts);
       const Vector<Real> pressure = guess + (miss + all(c.constant));
       // Past the line's end the old values stay, since the next line's ghosts may be there.
       put(hn::Xor(older, inside(hn::Xor(older, pressure))), p_before, of_new_p);
     });
   }
-  return {{of_fields.total(), of_phi.total(), of_p.total(), of_p_before.total()},
-          {of_new_u.total(), of_new_v.total(), of_new_w.total()},
-          of_new_p.total()};
+  return {
+      {of_fields.total() + of_far_u + sum_past_z(c.velocity[kW], {j, j + 1}),
+       of_phi.total() + sum_of_ghosts_ahead(c.phi, {j, j + 1}), of_p.total(), of_p_before.total()},
+      {of_new_u.total(), of_new_v.total(), of_new_w.total()},
+      of_new_p.total()};
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE

@@ -13,6 +13,7 @@ struct CellSurvey {
   Horizontal sum;          // of the fluctuations
   double lag = 0;          // summed, less that of its mean flow
   double squared_lag = 0;  // likewise
+  double squared_divergence = 0;
   double largest_lag = 0;
   double largest_speed = 0;
   double largest_divergence = 0;  // in magnitude
@@ -21,6 +22,7 @@ struct CellSurvey {
     sum.add(more.sum);
     lag += more.lag;
     squared_lag += more.squared_lag;
+    squared_divergence += more.squared_divergence;
     largest_lag = std::max(largest_lag, more.largest_lag);
     largest_speed = std::max(largest_speed, more.largest_speed);
     largest_divergence = std::max(largest_divergence, more.largest_divergence);
@@ -38,10 +40,14 @@ struct Delivery {
   BasicView<Real> divergence;
   double scale = 1;  // of the divergence
   double limit_in_y = 0;
-  double share_of_v = 1;  // in the lag
+  double share_of_v = 1;    // in the lag
+  double limit_with_v = 0;  // v adds to a speed only up to this
+  // Whether the tile ends its block in x, and in z. It then stores u or w on the far faces too.
+  bool ends_x = false;
+  bool ends_z = false;
 };
 
-// Of the cells that were stored.
+// Of the cells and far faces that were stored.
 template <class Real>
 struct DeliveredBits {
   BitSum<Real> fields = 0;  // all together
@@ -62,20 +68,28 @@ DeliveredBits<Real> deliver_plane(const Stencil<Real>& velocity, Horizontal mean
 // Call it before another thread reads what this one has delivered.
 void finish_deliveries();
 
+// The new pressure gains share times the sum over the axes of c (phi ahead - phi behind) / 2. Here
+// c is the Courant number of the new fluctuation at the cell's centre, as far as it is beyond
+// +-calm.
+struct GustWeights {
+  double share = 0;
+  double calm = 0;
+};
+
 // velocity += shift - step (weight dphi/dx, dphi/dy, weight dphi/dz), and
 // p_before = guess + phi + constant - below (phi below - phi) - above (phi above - phi)
 //            + swept (phi[i + 1] - phi[i - 1]).
 template <class Real>
 struct Correction {
-  VelocityOf<Real> velocity;
-  // Read one cell back each way, one ahead in x, and above where that has a weight.
-  BasicView<const Real> phi;
+  VelocityOf<Real> velocity;  // with u and w on the block's far faces, which are only read
+  BasicView<const Real> phi;  // read one cell each way
   double step = 0;
   // Both are read one cell each way in x.
   BasicView<const Real> p;
   BasicView<Real> p_before;
   PressureGuess guess;
   double constant = 0;
+  GustWeights gusts;
 };
 
 struct PlaneCorrection {
@@ -87,7 +101,7 @@ struct PlaneCorrection {
   CurvatureWeights curvature;
 };
 
-// Of the cells that a correction read.
+// Of the cells that a correction read, with the far faces and the ghosts ahead of phi.
 template <class Real>
 struct UncorrectedBits {
   BitSum<Real> fields = 0;  // all together

@@ -21,16 +21,14 @@ void mirror_slot(Real* to, double weight, const Real* from, Patch patch) {
 }
 
 template <class Real>
-HWY_FLATTEN void add_divergence(Real* to, double weight, const Real* from, double scale,
-                                const Stencil<Real>& velocity, const Spacing& spacing,
-                                Patch patch) {
-  const Spread<Real> all;
+HWY_FLATTEN void add_divergence(Real* to, double scale, const Stencil<Real>& velocity,
+                                const Spacing& spacing, Patch patch) {
   const Triple<Real> per_length = per_cell_length<Real>(spacing, scale);
   const Stencil<Real> planes = velocity;
   for_each_vector<Real>(patch, [&](Index row, Index i) HWY_ATTR {
     const Index place = patch.place(row, i);
     const Vector<Real> divergence = Cells<Real, true>{planes, row, i}.divergence(per_length);
-    store(multiply_add(all(weight), load(from + place), divergence), to + place);
+    store(load(to + place) + divergence, to + place);
   });
 }
 
@@ -47,18 +45,6 @@ HWY_FLATTEN void add_divergence_to_w(Real* w, double scale, const Stencil<Real>&
   });
 }
 
-template <class Real>
-HWY_FLATTEN void substitute_and_add(Real* x, double weight, const Real* above, Real* total,
-                                    Patch patch) {
-  const Spread<Real> all;
-  for_each_vector<Real>(patch, [&](Index row, Index i) HWY_ATTR {
-    const Index place = patch.place(row, i);
-    const Vector<Real> solved = multiply_add(all(weight), load(above + place), load(x + place));
-    store(solved, x + place);
-    store(load(total + place) + solved, total + place);
-  });
-}
-
 }  // namespace millrace::inline kernels::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -72,9 +58,9 @@ void mirror_slot(Real* to, double weight, const Real* from, Patch patch) {
 MILLRACE_IN_BOTH_PRECISIONS(mirror_slot);
 
 template <class Real>
-void add_divergence(Real* to, double weight, const Real* from, double scale,
-                    const Stencil<Real>& velocity, const Spacing& spacing, Patch patch) {
-  MILLRACE_CHOSEN(add_divergence<Real>)(to, weight, from, scale, velocity, spacing, patch);
+void add_divergence(Real* to, double scale, const Stencil<Real>& velocity, const Spacing& spacing,
+                    Patch patch) {
+  MILLRACE_CHOSEN(add_divergence<Real>)(to, scale, velocity, spacing, patch);
 }
 MILLRACE_IN_BOTH_PRECISIONS(add_divergence);
 
@@ -84,12 +70,6 @@ void add_divergence_to_w(Real* w, double scale, const Stencil<Real>& velocity,
   MILLRACE_CHOSEN(add_divergence_to_w<Real>)(w, scale, velocity, spacing, patch);
 }
 MILLRACE_IN_BOTH_PRECISIONS(add_divergence_to_w);
-
-template <class Real>
-void substitute_and_add(Real* x, double weight, const Real* above, Real* total, Patch patch) {
-  MILLRACE_CHOSEN(substitute_and_add<Real>)(x, weight, above, total, patch);
-}
-MILLRACE_IN_BOTH_PRECISIONS(substitute_and_add);
 
 }  // namespace millrace::inline kernels
 #endif

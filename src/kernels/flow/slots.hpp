@@ -9,16 +9,13 @@ namespace millrace::inline kernels {
 // to = weight from.
 template <class Real>
 void mirror_slot(Real* to, double weight, const Real* from, Patch patch);
-// to = weight from + scale div(velocity). `from` may be `to`.
+// to += scale div(velocity).
 template <class Real>
-void add_divergence(Real* to, double weight, const Real* from, double scale,
-                    const Stencil<Real>& velocity, const Spacing& spacing, Patch patch);
+void add_divergence(Real* to, double scale, const Stencil<Real>& velocity, const Spacing& spacing,
+                    Patch patch);
 // w += scale (div(velocity) on either side of its face).
 template <class Real>
 void add_divergence_to_w(Real* w, double scale, const Stencil<Real>& velocity,
                          const Spacing& spacing, Patch patch);
-// x += weight above, and then total += x.
-template <class Real>
-void substitute_and_add(Real* x, double weight, const Real* above, Real* total, Patch patch);
 
 }  // namespace millrace::inline kernels

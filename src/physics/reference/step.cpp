@@ -23,6 +23,14 @@ struct StageInput {
   double end_time;
 };
 
+double explicit_cfl_in_y(const WholeGrid& op, const Level& now, double h, Cell cell) {
+  double left = kMostExplicitCfl;
+  for (const int c : {kU, kW})
+    left -= h * std::abs(op.at(now, c, cell) + op.at(now, c, moved(cell, c, 1))) /
+            (2 * op.length(c, 0));
+  return std::clamp(left, kLeastExplicitCflInY, kExplicitCflInY);
+}
+
 // The equation for a field's change in a stage. `band` is the field's own, and `rate` is all of F.
 Equation stage_equation(const WholeGrid& op, const Band& band, const StageInput& input, int c,
                         Cell cell, double rate) {
@@ -31,7 +39,12 @@ Equation stage_equation(const WholeGrid& op, const Band& band, const StageInput&
   Equation e{1, 0, 0, stage.carry * (own - op.at(older, c, cell)) + h * stage.rate * rate};
   for (const Index towards : {-1, 1}) {
     const auto [neighbour, width, distance, inflow] = op.side(now, c, cell, kV, towards);
-    const double limit = kExplicitCflInY * distance / h;
+    // A side of v's volume lies within one cell.
+    const Cell one = c == kV && towards < 0 ? neighbour : cell;
+    const Cell other = c >= kComponents ? neighbour : c == kV ? one : moved(cell, c, -1);
+    const double limit =
+        (explicit_cfl_in_y(op, now, h, one) + explicit_cfl_in_y(op, now, h, other)) / 2 * distance /
+        h;
     const double advective = h * (inflow - std::clamp(inflow, -limit, limit)) / (2 * width);
     const bool in_band = band.joins(std::max(cell[kV], neighbour[kV]));
     const double viscous = in_band ? h * band.viscosity() / (distance * width) : 0;
@@ -106,10 +119,28 @@ WholeField conserved(const WholeGrid& op, const Band& band, double last_step, co
 }
 
 // An estimate of the phi that would remove a velocity's divergence.
-WholeField relaxed(const Case& settings, const WholeGrid& op, const Level& u, double lines) {
-  return op.solve_lines([&](Cell cell) -> Equation {
-    const auto [rest, below, above] = relaxation_row(settings, cell[kV], lines);
-    return {rest + below + above, below, above, -op.div(u, cell)};
+WholeField relaxed(const Case& settings, const WholeGrid& op, const Level& u) {
+  return op.field(
+      [&](Cell cell) { return -op.div(u, cell) / relaxation_diagonal(settings, cell[kV]); });
+}
+
+// What phi gains by being moved back against the gusts of a velocity.
+WholeField against_gusts(const WholeGrid& op, const WholeVelocity& velocity, double h,
+                         const WholeField& phi) {
+  const std::array means{op.plane_means(velocity[kU]), op.plane_means(velocity[kV]),
+                         op.plane_means(velocity[kW])};
+  return op.field([&](Cell cell) {
+    double sum = 0;
+    for (int c = 0; c < kComponents; ++c) {
+      const auto beside = [&](Index side) {
+        const Cell neighbour = moved(cell, c, side);
+        return op.at(phi, op.is_beyond_wall(neighbour) ? cell : neighbour);
+      };
+      const double cfl =
+          h * (op.centred(velocity[c], c, cell) - means[c][cell[kV]]) / op.length(c, cell[kV]);
+      sum += (cfl - std::clamp(cfl, -kCalmCfl, kCalmCfl)) * (beside(1) - beside(-1)) / 2;
+    }
+    return kGustShare * sum;
   });
 }
 
@@ -186,7 +217,7 @@ void reference_step(const Case& settings, const Band& band, double h, double lon
                              ? 0
                              : extrapolated(flow.force, flow.force_before, stage.node * h) +
                                    added_force(settings, flow.time, h, stage.node);
-    const WholeField phi = relaxed(settings, op, now, share_of_lines(flow.noise));
+    const WholeField phi = relaxed(settings, op, now);
     const WholeField p = op.field([&](Cell cell) {
       return pressure_at(stage.node * h, cell) + curved[n] * op.at(curve, cell) +
              stage.relaxation / h * op.at(phi, cell);
@@ -251,14 +282,13 @@ void reference_step(const Case& settings, const Band& band, double h, double lon
 
   // Project.
   const WholeField source = op.field([&](Cell cell) { return op.div(now, cell) / h; });
-  const auto [least, most] = std::ranges::minmax(source);
-  flow.noise = h * h * std::max(-least, most);
   const WholeField phi = solve(source);
   for (int c = 0; c < kComponents; ++c)
     flow.velocity[c] = op.field([&](Cell cell) {
       return op.at(now, c, cell) +
              (c == kV ? 1 : weight[cell[kV]]) * ((c == kU ? added : 0) - h * op.grad(phi, c, cell));
     });
+  const WholeField of_gusts = against_gusts(op, flow.velocity, h, phi);
   const WholeField p = op.field([&](Cell cell) {
     const auto rise = [&](Index side, double link) {
       return link != 0 ? link * (op.at(phi, moved(cell, kV, side)) - op.at(phi, cell)) : 0;
@@ -266,7 +296,8 @@ void reference_step(const Case& settings, const Band& band, double h, double lon
     const Links link = band.pressure_links(cell[kV]);
     const double swept =
         kSweptShare * h * mean_u[cell[kV]] * rise_in_x(op, phi, cell) / (2 * grid.dx());
-    return pressure_at(h / 2, cell) + op.at(phi, cell) + long_share * (op.at(curve, cell) + swept) -
+    return pressure_at(h / 2, cell) + op.at(phi, cell) + op.at(of_gusts, cell) +
+           long_share * (op.at(curve, cell) + swept) -
            stages.back().viscous.next * h * (rise(-1, link.below) + rise(1, link.above));
   });
   const double force = extrapolated(flow.force, flow.force_before, h / 2) + added / h;

@@ -19,7 +19,6 @@ struct ReferenceFlow {
   double dt = 0;
   double dt_before = 0;
   double time = 0;
-  double noise = 0;  // the last step times its largest divergence before the projection
   std::vector<WholeField> scalars;
   std::vector<terms::Reading> discs;  // the velocity through each turbine
 };

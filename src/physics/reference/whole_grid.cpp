@@ -43,6 +43,11 @@ double WholeGrid::length(int axis, Index j) const {
   return axis == kU ? grid.dx() : axis == kV ? grid.dy(j) : grid.dz();
 }
 
+double WholeGrid::centred(const WholeField& component, int axis, Cell c) const {
+  const Cell far = moved(c, axis, 1);
+  return (at(component, c) + (is_beyond_wall(far) ? 0 : at(component, far))) / 2;
+}
+
 double WholeGrid::div(const Level& u, Cell c) const {
   double sum = 0;
   for (int axis = 0; axis < kComponents; ++axis)

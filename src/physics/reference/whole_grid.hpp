@@ -51,6 +51,9 @@ class WholeGrid {
   double ghost(int field, Cell c, double time, double inside) const;
   bool is_beyond_wall(Cell c) const { return c[kV] < 0 || c[kV] == grid.ny(); }
 
+  double length(int axis, Index j) const;  // of a cell
+  // The velocity's component along `axis`, at a cell's centre.
+  double centred(const WholeField& component, int axis, Cell c) const;
   double div(const Level& u, Cell c) const;
   double grad(const WholeField& p, int axis, Cell c) const;
   // `towards` is -1 or 1.
@@ -65,8 +68,7 @@ class WholeGrid {
   const Grid& grid;
 
  private:
-  // A cell's length, and the distance to its centre from the one behind.
-  double length(int axis, Index j) const;
+  // The distance to a cell's centre from the one behind.
   double gap(int axis, Index j) const { return axis == kV ? grid.gap(j) : length(axis, j); }
   double carrier(const Level& u, int field, int axis, Cell c) const;
   Index plane() const { return grid.nx * grid.nz; }

@@ -179,15 +179,18 @@ void BlockSolver<Real>::for_each_jump(const Axis& axis, FacesOf<Real>& faces, In
 
 template <class Real>
 void BlockSolver<Real>::put_jumps_in_ghost_lines() {
-  loops_.for_each(ceil_div(y_.cells, kBundleOf<Real>), [&](Index task, Real* quads) {
+  loops_.for_each(2 * ceil_div(y_.cells, kBundleOf<Real>), [&](Index task, Real* quads) {
+    const bool is_ahead = task % 2 != 0;
+    const Index first = task / 2 * kBundleOf<Real>;
     typename PlaneFft<Real>::Lines lines{};
     std::fill_n(quads, shape_.quad_at(0, 1), Real{0});
-    for (Index n = 0, j = task * kBundleOf<Real>; n < kBundleOf<Real> && j < y_.cells; ++n, ++j) {
-      lines[n] = plane(j) - field_.stride_z;
+    for (Index n = 0, j = first; n < kBundleOf<Real> && j < y_.cells; ++n, ++j) {
+      lines[n] = plane(j) + (is_ahead ? shape_.spare_line_at() : -field_.stride_z);
       Real* const jumps = quads + n % 2 * kBundleOf<Real> + n / 2;
       for_each_jump(z_, z_faces_, shape_.x.wavenumbers(), j,
-                    [&](Index l, Index part, Real behind, Real) {
-                      jumps[l * kQuadOf<Real> + part * kVectorValues<Real>] = behind;
+                    [&](Index l, Index part, Real behind, Real ahead) {
+                      jumps[l * kQuadOf<Real> + part * kVectorValues<Real>] =
+                          is_ahead ? ahead : behind;
                     });
     }
     fft_.inverse_in_x(quads, lines, quads + shape_.quad_at(0, 1));
@@ -218,7 +221,8 @@ BitSum<Real> BlockSolver<Real>::transform_back() {
   const PassSums<Real> sums = for_each_plane([&](Index j, const Real* next, Real* scratch) {
     const BitSum<Real> read = sum_of_spectrum(j);
     fft_.inverse(plane(j), x_.has_faces() ? x_jumps(j) : nullptr, scratch, next);
-    return PassSums<Real>{read, bit_sum(field_, {j, j + 1})};
+    return PassSums<Real>{read,
+                          bit_sum(field_, {j, j + 1}) + sum_of_ghosts_ahead(field_, {j, j + 1})};
   });
   require_same_sum(sums.read, spectrum_sum_, kSpectrum);
   return sums.written;

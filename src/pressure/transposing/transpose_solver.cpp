@@ -35,11 +35,12 @@ class TransposeSolver final : public PressureSolver<double> {
         z_fft_(grid.nz),
         loops_(team.threads, std::max(x_fft_.scratch_size(), z_fft_.scratch_size())),
         systems_(systems_of(grid, weight, z_fft_)),
-        ghost_tags_{team.mesh.new_tag(), team.mesh.new_tag(), team.mesh.new_tag()} {
+        ghost_tags_{team.mesh.new_tag(), team.mesh.new_tag(), team.mesh.new_tag(),
+                    team.mesh.new_tag()} {
     const Layout& layout = team.layout;
     const Box block = layout.block(team.rank(), grid);
     const Index line = kLaneCount + spectrum_bundles(block.x.size()) * kBundle;
-    const Index plane = (block.z.size() + 1) * line;
+    const Index plane = (block.z.size() + 2) * line;
     storage_ = Buffer(grid.ny() * plane + 2 * kLaneCount);
     field_ = {&storage_[line + kLaneCount], block, plane, line};
 
@@ -78,7 +79,7 @@ class TransposeSolver final : public PressureSolver<double> {
     if (to_slabs_) to_slabs_->back(field_);
     const BitSum<double> written = sum_of_cells();
     fill_ghosts();
-    return written;
+    return written + sum_of_ghosts_ahead(field_, field_.box.y);
   }
 
  private:
@@ -154,7 +155,7 @@ class TransposeSolver final : public PressureSolver<double> {
     }
   }
 
-  static constexpr std::array kGhostSides{-along(kU), -along(kW), along(kU)};
+  static constexpr std::array kGhostSides{-along(kU), -along(kW), along(kU), along(kW)};
 
   Team& team_;
   Index line_room_;  // for a whole line's spectrum

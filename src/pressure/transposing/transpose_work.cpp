@@ -54,9 +54,9 @@ PressureWork transpose_work(const Grid& grid, const Layout& layout, Routing rout
   add_round_trip(in_x, moved_in_y, moved_in_y);
   work.memory_bytes += in_flight;
 
-  for (const auto& [blocks, width] : {std::pair{in_x, mz}, {in_x, mz}, {in_z, mx}}) {
-    work.bytes += blocks > 1 ? 8.0 * ny * width : 0;
-    work.messages += blocks > 1 ? 1 : 0;
+  for (const auto& [blocks, width] : {std::pair{in_x, mz}, {in_z, mx}}) {
+    work.bytes += blocks > 1 ? 2 * 8.0 * ny * width : 0;
+    work.messages += blocks > 1 ? 2 : 0;
   }
   work.exchanges += layout.ranks() > 1 ? 1 : 0;
   return work;

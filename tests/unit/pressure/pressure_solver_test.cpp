@@ -86,7 +86,8 @@ Outcome run_in(const Grid& grid, const Layout& layout, const Field& source, int 
     for (Index j = 0; j < grid.ny(); ++j) {
       for (Index k = box.z.begin; k < box.z.end; ++k)
         for (const Index i : {box.x.begin - 1, box.x.end}) note_ghost(j, k, i, grid.dx());
-      for (Index i = box.x.begin; i < box.x.end; ++i) note_ghost(j, box.z.begin - 1, i, grid.dz());
+      for (Index i = box.x.begin; i < box.x.end; ++i)
+        for (const Index k : {box.z.begin - 1, box.z.end}) note_ghost(j, k, i, grid.dz());
     }
     const Traffic traffic = team.mesh.traffic();
     outcome.bytes = std::max(outcome.bytes, traffic.bytes_sent - before.bytes_sent);

@@ -47,7 +47,8 @@ TYPED_TEST(PressureChecks, ASolveReturnsTheSumOfWhatItLeaves) {
   for (const auto& [in_x, in_z] : {std::pair{1, 1}, {2, 1}, {2, 2}})
     this->on_each_method(in_x, in_z, [](auto& solver, BitSum<TypeParam> of_source) {
       const BitSum<TypeParam> left = solver.solve(of_source);
-      EXPECT_EQ(left, bit_sum(solver.field(), solver.field().box.y));
+      const Range y = solver.field().box.y;
+      EXPECT_EQ(left, bit_sum(solver.field(), y) + sum_of_ghosts_ahead(solver.field(), y));
     });
 }
 

@@ -34,8 +34,7 @@ Arrays after_reference_steps(const Case& settings, Outcome& start, const std::ve
                      past.force_before,
                      past.dt,
                      past.dt_before,
-                     past.time,
-                     past.noise};
+                     past.time};
   flow.discs = discs;
   for (const ScalarSettings& scalar : settings.scalars)
     flow.scalars.push_back(saved.at(scalar.array_name()));
@@ -146,11 +145,6 @@ TEST(FusedStep, AgreesWithThePlainReference) {
     Outcome start = simulate(
         settings,
         {.scheme = Scheme::rk3_one_solve, .steps = 2, .velocity = &rolls, .sizes = {0.02, 0.03}});
-    if (trial % 4 < 2) {
-      SavedHistory saved = decode_history(start.scalars);
-      saved.history.noise = 1;
-      start.scalars = encode(saved);
-    }
     const std::vector<double> sizes{0.1, 0.2};
     const double long_share = std::array{0.0, 1.0, 0.4, 1.0, 0.0}[(trial + trial / 5) % 5];
     Outcome fused = start;

@@ -169,21 +169,6 @@ TEST_P(EachScheme, ASaveKeepsTheRemaindersOfAScalarsMeans) {
   EXPECT_LT(gap, 1e-8);
 }
 
-TEST(OneSolve, TheFlowHasNoJumpAsItsNoiseGrows) {
-  const Case settings = channel({4, 2, 16, 16, tanh_faces(48, 2)}, 1.0 / 2800);
-  Outcome saved = simulate(settings, {Scheme::rk3_one_solve, 100});
-  const auto after = [&](double noise) {
-    SavedHistory past = decode_history(saved.scalars);
-    past.history.noise = noise;
-    saved.scalars = encode(past);
-    return simulate(settings, {.scheme = Scheme::rk3_one_solve, .saved = &saved}).arrays;
-  };
-  const double whole = distance(after(0), after(1));
-  EXPECT_GT(whole, 1e-6);
-  for (double noise = 0.0995; noise < 0.16; noise += 0.001)
-    EXPECT_LT(distance(after(noise), after(noise + 0.001)), 0.1 * whole) << noise;
-}
-
 // The walls' wave stirs only w, so the scalar has no fluctuation but that of rounding.
 TEST(Mixed, RoundingAtACutDoesNotShortenTheStep) {
   const Case settings =
