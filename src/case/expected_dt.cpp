@@ -13,11 +13,15 @@ namespace {
 
 // Below this bulk Reynolds number, U_b h / nu, turbulence dies away.
 constexpr double kLeastTurbulentReynolds = 600;
-// The step follows the worst cell, and a wider plane holds stronger bursts. This is the w of that
-// cell in wall units, fitted to planes of 6 to 400 thousand cells at Re_tau 180 to 1000.
-constexpr double kStrongestW = 4;
+// A wider plane holds stronger bursts. This is the w of its worst cell in wall units, fitted to
+// planes of 35 thousand to 8 million cells at Re_tau 1000.
+constexpr double kStrongestW = 2.7;
 constexpr double kCellsOfSmallPlane = 1e4;
-constexpr double kGrowthPerDecade = 2.5;
+constexpr double kGrowthPerDecade = 1.4;
+// The broad lag of thin cells peaks at this height, where it is that of these u, v and w. All are
+// in wall units.
+constexpr double kHeightOfLag = 30;
+constexpr std::array kBroadGusts{4.5, 0.68, 2.4};
 
 bool stays_laminar(const Case& settings) {
   const FlowSettings& flow = settings.flow;
@@ -60,6 +64,17 @@ double stokes_shear(const Case& settings) {
          std::sqrt(std::numbers::pi / (wave->period * settings.flow.viscosity));
 }
 
+double lag_of_gusts(const Case& settings) {
+  const Grid& grid = settings.grid;
+  const double friction = settings.flow.expected_friction_velocity;
+  Index j = 0;
+  while (2 * (j + 1) < grid.ny() &&
+         (grid.y(j) - grid.y_faces.front()) * friction < kHeightOfLag * settings.flow.viscosity)
+    ++j;
+  const auto [u, v, w] = kBroadGusts;
+  return friction * (u / grid.dx() + v / grid.dy(j) + w / grid.dz());
+}
+
 Peaks turbulent_peaks(const Case& settings) {
   const Grid& grid = settings.grid;
   const FlowSettings& flow = settings.flow;
@@ -73,8 +88,13 @@ Peaks turbulent_peaks(const Case& settings) {
   for (const ScalarSettings& scalar : settings.scalars) prandtl = std::max(prandtl, scalar.prandtl);
   const double shear = flow.viscosity > 0 ? friction * friction / flow.viscosity : 0;
   const double stokes = stokes_shear(settings);
+  // Over oscillating walls the mean flow has most of the dissipation, so the step stays plain.
+  const bool takes_long_steps = settings.solver.scheme != Scheme::rk3 && stokes == 0;
   return {.speed = along + across,
+          .broad_lag = lag_of_gusts(settings),
           .mean_speed = along,
+          .eddy_speed = along / 2,
+          .turbulence = takes_long_steps ? 1.0 : 0.0,
           .shear = std::sqrt(shear * shear + stokes * stokes) * std::cbrt(prandtl)};
 }
 
@@ -89,7 +109,7 @@ double expected_dt(const Case& settings) {
   Peaks peaks = stays_laminar(settings) ? laminar_peaks(settings) : turbulent_peaks(settings);
   const double plumes =
       2 * convective_speed(settings) * (1 / settings.grid.dx() + 1 / settings.grid.dz());
-  peaks.broad_lag = plumes;
+  peaks.broad_lag = std::max(peaks.broad_lag, plumes);
   return StepSize(settings).choose(peaks, 0);
 }
 
