@@ -28,20 +28,16 @@ double error_of_rolls(Index nz, Method method) {
                     {.scheme = method, .steps = 30 * parts, .velocity = &rolls, .sizes = sizes})
         .arrays;
   };
-  const double e = distance(in_parts(1), in_parts(4));
-  fmt::print("ERR {} {}\n", nz, e);
-  return e;
+  return distance(in_parts(1), in_parts(4));
 }
 
 TEST(Bursts, NoiseDoesNotGrowWhereVCrossesSeveralCells) {
-  EXPECT_LT(error_of_rolls(16, Scheme::rk3_one_solve), 0.02);
-  EXPECT_LT(error_of_rolls(16, kMixed), 0.02);
+  EXPECT_LT(error_of_rolls(16, Scheme::rk3_one_solve), 0.002);
+  EXPECT_LT(error_of_rolls(16, kMixed), 0.002);
 }
 
 TEST(Bursts, NoiseDoesNotGrowWhereWCrossesACellToo) {
-  error_of_rolls(80, Scheme::rk3_one_solve);
-  EXPECT_LT(error_of_rolls(96, Scheme::rk3_one_solve), 0.1);
-  error_of_rolls(112, Scheme::rk3_one_solve);
+  EXPECT_LT(error_of_rolls(112, kMixed), 0.005);
 }
 
 TEST(Bursts, ADivergenceShortensTheStepOnlyIfItIsWidespreadOrLastingOrHuge) {
