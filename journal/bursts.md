@@ -60,6 +60,8 @@ sweep now stores u and w on the block's far faces, and the solve gives phi a gho
 
 The relaxation's lines are gone. They were switched by the worst cell of the whole box, and kept planes out of the cache.
 
+`bursts_test.cpp` has rolls that show each cure by itself. Without the term their error is 0.0075 for 0.0007. Without the lower limit on v, faster ones have 0.049 for 0.0016.
+
 The worst cell's divergence now counts only up to 40 times the rms, or else by a sixteenth. In turbulence at a step of 0.0115 that rms is 0.001 to 0.002.
 
 In the real solver, with the term alone, the first event gave:

@@ -11,8 +11,8 @@ constexpr double kStep = 0.06;
 
 // Rolls whose v crosses four cells in a step, with a little noise. This is the largest error after
 // 30 steps, against steps a quarter as long.
-double error_of_rolls(Index nz, Method method) {
-  Case settings = channel({8, 2 * M_PI, 8, nz, tanh_faces(128, 0)}, 1e-3, 0);
+double error_of_rolls(Index nz, double viscosity, Method method) {
+  Case settings = channel({8, 2 * M_PI, 8, nz, tanh_faces(128, 0)}, viscosity, 0);
   settings = driven_by_gradient(settings, 0);
   settings.time.dt = kStep;
   Arrays rolls = sample(settings.grid, [](int component, double, double y, double z) {
@@ -32,12 +32,12 @@ double error_of_rolls(Index nz, Method method) {
 }
 
 TEST(Bursts, NoiseDoesNotGrowWhereVCrossesSeveralCells) {
-  EXPECT_LT(error_of_rolls(16, Scheme::rk3_one_solve), 0.002);
-  EXPECT_LT(error_of_rolls(16, kMixed), 0.002);
+  EXPECT_LT(error_of_rolls(16, 1e-4, Scheme::rk3_one_solve), 0.002);
+  EXPECT_LT(error_of_rolls(16, 1e-4, kMixed), 0.002);
 }
 
 TEST(Bursts, NoiseDoesNotGrowWhereWCrossesACellToo) {
-  EXPECT_LT(error_of_rolls(112, kMixed), 0.005);
+  EXPECT_LT(error_of_rolls(112, 1e-3, Scheme::rk3_one_solve), 0.005);
 }
 
 TEST(Bursts, ADivergenceShortensTheStepOnlyIfItIsWidespreadOrLastingOrHuge) {
