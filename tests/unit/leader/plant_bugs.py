@@ -19,7 +19,7 @@ from pathlib import Path
 # Its name, its file, the code that it replaces, and the bug.
 BUGS = [
     ("a save commits with a shard missing", "saves.cpp",
-     "save.shards.size() == ranks", "save.shards.size() + 1 >= std::max<std::size_t>(ranks, 2)"),
+     "std::ssize(save.shards) == ranks", "std::ssize(save.shards) + 1 >= std::max(ranks, 2L)"),
     ("a shard counts although a fragment failed", "saves.cpp",
      "if (!result.error.empty()) {", "if (false) {"),
     ("a save's records need not be durable", "saves.cpp",
@@ -75,7 +75,7 @@ BUGS = [
     ("a save that stands in for a fallback goes like any other", "fallback.cpp",
      "if (had) had = strongest(*had, Scales(cluster, job).wanted_of(fallback));", ""),
     ("lost data is not computed again", "rebuild.cpp",
-     "if (obstacle == nullptr && has_waited_enough(", "if (false && has_waited_enough("),
+     "!awaits_fetch && has_waited_enough(", "false && has_waited_enough("),
     ("a branch's lost start is not computed again", "save_points.cpp",
      "starts.insert(*start);", "continue;"),
     ("a recipe hides a change of output", "recipes.cpp",
@@ -83,7 +83,7 @@ BUGS = [
     ("a recipe hides a change of layout", "recipes.cpp",
      "recipes.back().author != recipe.author ||", ""),
     ("a recipe goes while a fallback needs it", "recipes.cpp",
-     "upper_bound(recipes, progress.earliest(),", "upper_bound(recipes, progress.saved(),"),
+     "earliest_future_source(progress)", "progress.saved()"),
     ("a rebuild cuts records at other steps", "plan.cpp",
      "plan.settings.checkpoint = {.every_steps = until.value};",
      "plan.settings.checkpoint = {.every_steps = 3};"),
