@@ -18,8 +18,18 @@ owner over its storage link, and the answer comes at once. Later passes stop at 
 owner is asked about twice. What is missing is found by listing the place. So a new leader needs no memory of the last one's
 progress, and a purged file is written again with no special case.
 
-A fetch reuses the uploads of `unpack`, and so costs the leader two requests a shard. Each placement takes time in proportion to
-the cluster. That was not measured at scale, and is the first thing to batch.
+A fetch reuses the uploads of `unpack`. At first it made two requests for each shard, and each placement sorted the whole cluster.
+Shards are now placed 256 at a time, and reported in such batches once a second. These are the leader's processor seconds for
+10,000 shards on 10,000 workers in 250 racks, from calling its functions directly, three times in turn:
+
+| Placing each alone | Placing in batches | Taking the reports |
+| --- | --- | --- |
+| 55, 63, 58 | 0.45, 0.47, 0.46 | 0.25, 0.26, 0.25 |
+
+A cached ring would have helped clients' uploads too, but would have left 20,000 requests, each of which waits for any commit.
+
+A worker does four deliveries at once, and begins a fifth only when it is asked again. With passes that stop at sixteen, a cluster
+whose workers each had many shards would have done about sixteen at once in all. So the errand now counts each worker's load.
 
 ## A hung share
 
@@ -36,6 +46,10 @@ A folder named by the cluster's key and the job's number would be shared by a cl
 then delete the later copy, which is the very one that is wanted. So the record lists the leaders that have begun a generation,
 and any other's later index makes the job move to a new folder.
 
+At first nothing was removed before a commit, so each failed try left a save behind, and a target that those had filled stayed
+full. A try now begins by removing them. That could remove the files of a clone that has yet to write its index, so each try first
+writes an empty *claim*, and only then lists the folder.
+
 ## Coming back
 
 | Option | Verdict |
@@ -47,9 +61,32 @@ and any other's later index makes the job move to a new folder.
 A dataset that the job still has is mended under its own id, and only its lost shards are read.
 
 Joined records nearly spoilt this. They cannot be computed again, and they replaced their parts up to an hour before the target
-had them. Now only records that the target has are joined, and the result is written there before it takes their place. The
-price is one join of at most 64 parts for each copy. A job that saves more than about 60 times between copies, or whose target
-is down, gathers datasets faster than they are joined.
+had them. Now only records that the target has are joined, and the result is written there before it takes their place.
+
+That first allowed one join for each copy, and none while the target was down.
+
+| Option | Verdict |
+| --- | --- |
+| More parts in a join | The datasets between two copies are still unbounded |
+| A generation for each join | A whole save's traffic for a few records |
+| **An errand that writes only the join** | Built. No index lists it until the next generation, and the last still has its parts |
+| **A copy after 128 saves with records** | Built. It adds one copy to 128 saves at most |
+| **After 256, join without the target** | Built. Such records cannot be computed again, but `unpack` still gives them. The other risk was the leader's memory, which every job depends on |
+
+## Damage
+
+| Option | Verdict |
+| --- | --- |
+| Never read back | It was first built so. But the generations share their output and rows, so one changed bit spoilt both for ever |
+| Each generation reads a share of the old files | It delays the commit and holds the save, and most of all after an outage |
+| **Read each file back as it is written, and scrub each place once in 24 intervals** | Built. The scrub holds nothing and writes nothing. It tells the leader, and the next copy mends the file |
+| Scrub whenever the target is named | An hourly renewal of keys would read the whole target hourly |
+
+A change of leader abandons a scrub until its next turn.
+
+Once the cluster has gone, nothing can be mended. `unpack` then prefers the generation before, if that does without the damaged
+dataset, since one interval's steps make the results whole. Otherwise it leaves that dataset out. A job cannot lack rows, so those
+are stored twice.
 
 ## Room
 
@@ -59,8 +96,7 @@ copy when any running job's worker lacks room for a save, and the next one is no
 ## S3
 
 One streamed PUT would need no buffer, but cannot sign its body, and stops at 5 GB. Parts of 8 MiB are signed, and each is
-retried alone. Files are not read back, which would double the traffic. So a changed byte in a shard is found only when it is
-needed, and the generation before is the answer to that.
+retried alone.
 
 The trial of a new target first had 3 s, to fit within an order. SeaweedFS 4.18 holds one of its first writes for 13 s, with
 `curl` as with millrace, so a sound server was refused. The trial is now a request of its own.
@@ -71,7 +107,8 @@ now has its own `/tmp`.
 ## What it costs
 
 Two workers on two cores stepped 192 x 128 x 192 cells, and saved 199 MB every 10 s. The machine was heavily loaded, and
-SeaweedFS shared those cores. Each figure is of the saves' intervals that held one copy, or none, taken in turn.
+SeaweedFS shared those cores. Each figure is of the saves' intervals that held one copy, or none, taken in turn. Shards were not
+yet read back, which adds a read and a checksum of each byte.
 
 | Target | Steps a second | The workers' processor time, without the solvers' |
 | --- | --- | --- |

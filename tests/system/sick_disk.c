@@ -1,6 +1,6 @@
 // For LD_PRELOAD. A file with one of these names in a worker's folder makes its storage behave so,
 // for as long as that file is there: sync-hangs, write-hangs, sync-fails, read-only, read-slow (5 s
-// for each call), full, hangs (on every call) and dead (every call gives EIO).
+// for each call), full, garbles (what is written), hangs (on every call) and dead (all give EIO).
 #define _GNU_SOURCE
 #include <errno.h>
 #include <limits.h>
@@ -50,7 +50,12 @@ ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t offset) {
   if (is_broken(descriptor) || fails(descriptor, "read-only", EROFS) ||
       fails(descriptor, "full", ENOSPC))
     return -1;
-  return syscall(SYS_pwrite64, descriptor, bytes, count, offset);
+  const ssize_t written = syscall(SYS_pwrite64, descriptor, bytes, count, offset);
+  if (written > 0 && suffers(descriptor, "garbles")) {
+    const char wrong = (char)~*(const char*)bytes;
+    syscall(SYS_pwrite64, descriptor, &wrong, 1, offset);
+  }
+  return written;
 }
 
 ssize_t pread(int descriptor, void* bytes, size_t count, off_t offset) {

@@ -83,16 +83,23 @@ def settled_names(target, kept):
     """Once all but the two generations has been removed."""
     def names():
         found = target.names(kept["place"])
-        return [sum(name.endswith(end) for name in found) for end in (".index", ".rows")] == [
-            2, 2] and found
+        counts = [sum(one.endswith(end) for one in found) for end in (".index", ".rows", ".claim")]
+        return counts == [2, 4, 0] and found
 
     return wait_until(names)
 
 
-def flip_a_bit(target, kept, step):
-    name = next(name for name in target.names(kept["place"])
-                if name.startswith("save-") and f"-{step}/" in name)
-    target.change(f"{kept['place']}/{name}", lambda data: data[:-1] + bytes([data[-1] ^ 1]))
+def file_like(target, kept, pattern):
+    name = [name for name in target.names(kept["place"]) if re.match(pattern, name)][-1]
+    return f"{kept['place']}/{name}"
+
+
+def shard_of(target, kept, step):
+    return file_like(target, kept, rf"save-.*-{step}/.*\.data$")
+
+
+def flip_a_bit(target, file):
+    target.change(file, lambda data: data[:-1] + bytes([data[-1] ^ 1]))
 
 
 def job_with_two_generations(cluster, case):
@@ -137,7 +144,7 @@ def test_a_job_outlives_its_cluster(start_cluster, case, tmp_path, target):
         assert new.wait_for(moved)["saved_step"] == step
         extend(new, moved, 50)
         assert results(new, moved, tmp_path / f"from-{step}") == unbroken
-        flip_a_bit(target, kept, step)
+        flip_a_bit(target, shard_of(target, kept, step))
     assert "no whole generation" in unpack(status=2).stderr
     assert len(new.json("queue")) == 2
 
@@ -148,16 +155,17 @@ def test_a_job_that_loses_every_disk_goes_on_by_itself(start_cluster, case, tmp_
     keep(cluster, target)
     (whole, _), (damaged, kept) = (job_with_two_generations(cluster, case) for _ in range(2))
     before = results(cluster, whole, tmp_path / "before")
-    flip_a_bit(target, kept, 41)
+    flip_a_bit(target, shard_of(target, kept, 41))
     file = case(resources={"layout": [1, 2]}, output={**TABLES["output"], "planes": []},
                 **ENDLESS)
     running = cluster.submit(file)
-    cluster.wait_for(running, lambda status: 0 < kept_step(status) < status["saved_step"])
+    status = cluster.wait_for(running, lambda status: 0 < kept_step(status) < status["saved_step"])
     replace_all_disks(cluster)
 
     twin = cluster.finish_with_a_twin(running, file, cluster.status(running)["step"])
     assert results(cluster, running, tmp_path / "a") == results(cluster, twin, tmp_path / "b")
-    assert "has been fetched" in cluster.command("logs", running).stdout
+    fetched = re.findall(r"step (\d+) has been fetched", cluster.command("logs", running).stdout)
+    assert max(map(int, fetched)) >= kept_step(status)
     for job in whole, damaged:
         cluster.wait_for(job, lambda status: status["protection"]["workers"] == 2)
         assert results(cluster, job, tmp_path / job) == before
@@ -167,6 +175,47 @@ def test_a_job_that_loses_every_disk_goes_on_by_itself(start_cluster, case, tmp_
 
     cluster.wait_for(damaged, lambda status: not status["warnings"])
     assert cluster.command("unpack", kept["place"], env=target.environment).stderr == ""
+
+
+def prefers_to_compute_lost_output_again(cluster, folder, kept):
+    """Unless the generation before is damaged too. It leaves the place as it was."""
+    files = file_like(folder, kept, "records-.*-41/"), shard_of(folder, kept, 30)
+    for file, step in zip(files, (30, 41)):
+        flip_a_bit(folder, file)
+        done = cluster.command("unpack", kept["place"])
+        assert cluster.wait_for(done.stdout.strip())["saved_step"] == step
+        assert ("lacks planes and probes" in done.stderr) == (step == 41)
+    for file in files:
+        flip_a_bit(folder, file)
+
+
+def test_damage_to_shared_files_costs_no_save_and_is_mended(start_cluster, case, tmp_path, folder):
+    cluster = start_cluster(workers=2)
+    keep(cluster, folder)
+    job, kept = job_with_two_generations(cluster, case)
+    settled_names(folder, kept)
+    prefers_to_compute_lost_output_again(cluster, folder, kept)
+
+    whole = results(cluster, job, tmp_path / "whole")
+    first, *others = cluster.status(job)["snapshots"]
+    files = [shard_of(folder, kept, first), *map(str, Path(kept["place"], "rows").iterdir())]
+    sound = [Path(file).read_bytes() for file in files]
+    for file in files:
+        flip_a_bit(folder, file)
+
+    done = cluster.command("unpack", kept["place"])
+    assert f"lacks its snapshot of step {first}," in done.stderr
+    status = cluster.wait_for(done.stdout.strip())
+    assert (status["saved_step"], status["snapshots"]) == (41, others)
+    rest = results(cluster, done.stdout.strip(), tmp_path / "rest")
+    assert len(rest) == len(whole) - 1 and rest.items() <= whole.items()
+
+    cluster.command("cluster", "keep", "--every", 1)
+    wait_until(lambda: [Path(file).read_bytes() for file in files] == sound)
+    assert "fails its checksum" in cluster.command("logs", job).stdout
+    assert cluster.wait_for(job, lambda now: not now["warnings"])["kept"]["generations"] == [30, 41]
+    done = cluster.command("unpack", file_like(folder, kept, r"kept-.*-step-30-.*\.index"))
+    assert done.stderr == "" and cluster.wait_for(done.stdout.strip())["saved_step"] == 30
 
 
 def test_a_restored_cluster_leaves_later_copies_as_they_are(start_cluster, case, tmp_path, folder):
@@ -235,9 +284,10 @@ def test_a_failing_share_is_reported_and_stops_nothing(start_cluster, case, sick
     keep(cluster, folder, "--every", 1)
     job = cluster.submit(case(**ENDLESS), "--workers", 1)
     cluster.wait_for(job, kept_step)
-    (share / "full").touch()
-    goes_on_despite(cluster, job, "No space left")
-    (share / "full").unlink()
+    for fault, words in ("full", "No space left"), ("garbles", "data does not read back"):
+        (share / fault).touch()
+        goes_on_despite(cluster, job, words)
+        (share / fault).unlink()
     away = Path(folder.address).rename(share / "unmounted")
     goes_on_despite(cluster, job, "No such file")
     assert not Path(folder.address).exists()
@@ -249,6 +299,20 @@ def test_a_failing_share_is_reported_and_stops_nothing(start_cluster, case, sick
     (share / "hangs").unlink()
     catches_up(cluster, job)
     assert len(os.listdir(folder.address)) == 1
+
+
+def test_failed_copies_do_not_fill_the_target(start_cluster, case, folder):
+    cluster = start_cluster(workers=1)
+    keep(cluster, folder)
+    job = cluster.submit(case(**ENDLESS))
+    place = Path(cluster.wait_for(job, kept_step)["kept"]["place"])
+    committed, seen = set(place.glob("save-*")), set()
+    shutil.rmtree(place / "rows")
+    (place / "rows").touch()  # so each copy fails after it has written its save
+    cluster.command("cluster", "keep", "--every", 1)
+    wait_until(lambda: seen.update(place.glob("save-*")) or len(seen) > 4)
+    wait_until(lambda: len(set(place.glob("save-*"))) <= 2, timeout=60)
+    assert committed <= set(place.glob("save-*"))
 
 
 def test_a_large_shard_goes_in_parts_with_the_nodes_own_keys(start_cluster, case, tmp_path, s3,
@@ -282,12 +346,13 @@ def test_only_the_administrator_sends_workers_to_a_place(start_cluster, case, tm
     job, kept = job_with_two_generations(user, case)
 
     # Output is written once, and a file that has gone is written again.
-    names = settled_names(folder, kept)
-    gone, *others = (Path(kept["place"], name) for name in names if name.startswith("records-"))
-    written = [path.stat().st_mtime_ns for path in others]
+    settled_names(folder, kept)
+    gone = Path(shard_of(folder, kept, user.status(job)["snapshots"][0]))
     gone.unlink()
+    others = [*gone.parent.iterdir(), Path(file_like(folder, kept, "records-.*-41/"))]
+    written = [path.stat().st_mtime_ns for path in others]
     extend(user, job, 45)
-    assert 30 not in kept_at_rest(user, job)["generations"]
+    assert kept_at_rest(user, job)["generations"] == [41, 45]
     assert gone.exists() and [path.stat().st_mtime_ns for path in others] == written
     assert f"{gone.name} is missing" in user.command("logs", job).stdout
 

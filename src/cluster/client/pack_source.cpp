@@ -32,6 +32,99 @@ Json place_for_workers(const Client& client, const PlaceAccess& access) {
   return place;
 }
 
+class KeptSource {
+ public:
+  KeptSource(const Client& client, const std::string& address, std::optional<Index> workers)
+      : client_(client),
+        access_{address, S3Settings::from_environment()},
+        place_(Place::open(access_)),
+        files_(place_->list()),
+        workers_(workers) {}
+
+  // Damaged output is left out, unless `before` does without its files and so can give it whole.
+  Unpacked unpack(const GenerationName& name, const GenerationName* before = nullptr) {
+    const PackIndex index = read_generation(*place_, name.text());
+    const std::optional<std::set<DatasetId>> shared = before ? datasets_of(*before) : std::nullopt;
+    const auto can_lack = [&](const DatasetId& id) {
+      if (!shared || shared->contains(id)) return true;
+      has_refused_output_ = true;
+      return false;
+    };
+    for (const PackedDataset& dataset : index.datasets)
+      if (const auto lack = lack_of(files_of(dataset.manifest), files_);
+          lack && (&dataset == index.datasets.data() || !can_lack(dataset.manifest.id)))
+        throw KeptDamage(*lack);
+    const auto for_each_run = [&](const std::function<void(ByteView)>& visit) {
+      for (const PackedRows& run : index.rows) visit(read_rows(*place_, run));
+    };
+    for_each_run([](ByteView) {});
+    return unpack_job(client_,
+                      {{&index, 1},
+                       [&](Index, const PackedShard& shard) {
+                         return kept_payload(*place_, index.copy_of(shard));
+                       },
+                       for_each_run,
+                       place_for_workers(client_, access_),
+                       [&](const DatasetId& id) { return is_still_there(name) && can_lack(id); }},
+                      workers_);
+  }
+
+  Unpacked unpack_latest() {
+    std::vector<GenerationName> names = generations_in(files_);
+    if (names.empty()) refuse_place(access_.address, files_);
+    std::optional<GenerationName> last_resort;  // the latest that failed only for its output
+    for (std::set<std::string> tried;;) {
+      const GenerationName name = names.front();
+      try {
+        return unpack(name, names.size() > 1 ? &names[1] : nullptr);
+      } catch (const KeptDamage& damage) {
+        if (has_refused_output_.exchange(false) && !last_resort) last_resort = name;
+        // A cluster that still runs the job may have replaced that generation by a later one.
+        tried.insert(name.text());
+        files_ = place_->list();
+        names = generations_in(files_);
+        std::erase_if(names, [&](const GenerationName& each) {
+          return tried.contains(each.text()) || tried.size() >= kMostGenerationsTried;
+        });
+        if (names.empty() && last_resort) names = {*std::exchange(last_resort, std::nullopt)};
+        const std::string why =
+            fmt::format("the copy of step {} is damaged: {}", name.step, damage.what());
+        if (names.empty()) fail<BadInput>("{} has no whole generation; {}", access_.address, why);
+        client_.announce(fmt::format("Trying step {}, since {}", names.front().step, why));
+      }
+    }
+  }
+
+ private:
+  std::optional<std::set<DatasetId>> datasets_of(const GenerationName& name) const {
+    try {
+      const PackIndex index = read_generation(*place_, name.text());
+      std::set<DatasetId> ids;
+      for (const PackedDataset& dataset : index.datasets) ids.insert(dataset.manifest.id);
+      return ids;
+    } catch (const KeptDamage&) {
+      return std::nullopt;
+    }
+  }
+
+  // An index goes before its files, so those of a generation that has been replaced are not
+  // damaged.
+  bool is_still_there(const GenerationName& name) const {
+    try {
+      return !place_->read(name.text(), 0, 1).empty();
+    } catch (const NoSuchFile&) {
+      return false;
+    }
+  }
+
+  const Client& client_;
+  PlaceAccess access_;
+  std::unique_ptr<Place> place_;
+  FileSizes files_;
+  std::optional<Index> workers_;
+  std::atomic<bool> has_refused_output_ = false;
+};
+
 }  // namespace
 
 Unpacked unpack_folder(const Client& client, const Path& folder, const std::optional<Part>& only,
@@ -57,46 +150,15 @@ bool is_kept_copy(const std::string& address) {
         std::filesystem::directory_iterator(address, ignored),
         [&](const auto& entry) { return entry.path().filename().string().starts_with(prefix); });
   };
-  return is_in_s3(address) || (!has_entry("part-") && (has_entry("kept-") || has_entry("job-")));
+  return is_in_s3(address) || GenerationName::parse(Path(address).filename()) ||
+         (!has_entry("part-") && (has_entry("kept-") || has_entry("job-")));
 }
 
 Unpacked unpack_kept_copy(const Client& client, const std::string& address,
                           std::optional<Index> workers) {
-  const PlaceAccess access{address, S3Settings::from_environment()};
-  const auto place = Place::open(access);
-  FileSizes files = place->list();
-  std::vector<GenerationName> names = generations_in(files);
-  if (names.empty()) refuse_place(address, files);
-  for (std::set<std::string> tried;;) {
-    const GenerationName name = names.front();
-    try {
-      const PackIndex index = read_generation(*place, name.text());
-      require_files(index, files);
-      const auto for_each_run = [&](const std::function<void(ByteView)>& visit) {
-        for (const PackedRows& run : index.rows) visit(read_rows(*place, run));
-      };
-      for_each_run([](ByteView) {});
-      return unpack_job(client,
-                        {{&index, 1},
-                         [&](Index, const PackedShard& shard) {
-                           return kept_payload(*place, index.copy_of(shard));
-                         },
-                         for_each_run,
-                         place_for_workers(client, access)},
-                        workers);
-    } catch (const KeptDamage& damage) {
-      // A cluster that still runs the job may have replaced that generation by a later one.
-      tried.insert(name.text());
-      files = place->list();
-      names = generations_in(files);
-      std::erase_if(names, [&](const GenerationName& each) { return tried.contains(each.text()); });
-      const std::string why =
-          fmt::format("the copy of step {} is damaged: {}", name.step, damage.what());
-      if (names.empty() || tried.size() == kMostGenerationsTried)
-        fail<BadInput>("{} has no whole generation; {}", address, why);
-      client.announce(fmt::format("Trying step {}, since {}", names.front().step, why));
-    }
-  }
+  if (const auto name = GenerationName::parse(Path(address).filename()))
+    return KeptSource(client, address.substr(0, address.rfind('/')), workers).unpack(*name);
+  return KeptSource(client, address, workers).unpack_latest();
 }
 
 }  // namespace millrace::inline client

@@ -11,6 +11,8 @@ struct PackSource {
   std::function<void(const std::function<void(ByteView)>&)> for_each_run_of_rows;
   // For a kept copy, how the workers can reach it, as the HTTP API takes that. Otherwise null.
   Json place;
+  // Whether the job should be made without that output, if it proves to be damaged. Thread-safe.
+  std::function<bool(const DatasetId&)> can_lack = [](const DatasetId&) { return false; };
 };
 
 }  // namespace millrace::inline client

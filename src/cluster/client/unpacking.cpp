@@ -31,18 +31,14 @@ Index bytes_in(const Manifest& manifest) {
 class Unpacking {
  public:
   Unpacking(const Client& client, const PackSource& source, std::optional<Index> workers)
-      : client_(client), transfer_(client), source_(source), pack_(source.parts.front()) {
+      : client_(client),
+        transfer_(client),
+        source_(source),
+        pack_(source.parts.front()),
+        damage_(pack_.datasets.size()) {
     for (const PackIndex& part : source.parts) shards_.push_back(part.shards());
-    Json datasets = Json::array();
-    for (Index number = 0; number < std::ssize(pack_.datasets); ++number) {
-      const PackedDataset& dataset = pack_.datasets[number];
-      datasets.push_back({{"id", id_of(number)},
-                          {"shards", dataset.manifest.shards.size()},
-                          {"bytes", bytes_in(dataset.manifest)},
-                          {"is_snapshot", dataset.is_snapshot}});
-    }
     job_ = {{"pack", pack_.id()}, {"edition", pack_.edition},  {"records", pack_.records},
-            {"step", pack_.step}, {"parts", pack_.part.count}, {"datasets", std::move(datasets)},
+            {"step", pack_.step}, {"parts", pack_.part.count}, {"datasets", sound_datasets()},
             {"workers", workers}};
   }
 
@@ -52,9 +48,11 @@ class Unpacking {
     for (int leaders = 1;; ++leaders) {
       try {
         send_parts();
+        job_["datasets"] = sound_datasets();
         const Json finished = ask("finish", job_);
         Unpacked made{id_, finished.value("missing", std::vector<Index>()), finished.at("is_whole"),
                       begun.at("warnings")};
+        warn_of_damage(made.warnings);
         const bool waits_for_others = std::ssize(source_.parts) < pack_.part.count &&
                                       std::ranges::count(made.missing, pack_.part.number) == 0;
         if (made.is_whole || waits_for_others) return made;
@@ -75,6 +73,30 @@ class Unpacking {
     const DatasetId& id = pack_.datasets[dataset].manifest.id;
     return pack_.step == Step(0) ? DatasetId{"", Attempt(1)}
                                  : DatasetId{"", id.attempt, id.step, id.kind};
+  }
+
+  Json sound_datasets() const {
+    Json datasets = Json::array();
+    for (Index number = 0; number < std::ssize(pack_.datasets); ++number)
+      if (const PackedDataset& dataset = pack_.datasets[number]; damage_[number].empty())
+        datasets.push_back({{"id", id_of(number)},
+                            {"shards", dataset.manifest.shards.size()},
+                            {"bytes", bytes_in(dataset.manifest)},
+                            {"is_snapshot", dataset.is_snapshot}});
+    return datasets;
+  }
+
+  void warn_of_damage(Json& warnings) const {
+    Step recorded;
+    for (Index number = 1; number < std::ssize(damage_); ++number) {
+      const DatasetId id = id_of(number);
+      const std::string what = id.kind == DatasetKind::records
+                                   ? fmt::format("planes and probes after step {} up to step {}",
+                                                 std::exchange(recorded, id.step), id.step)
+                                   : fmt::format("its snapshot of step {}", id.step);
+      if (!damage_[number].empty())
+        warnings.push_back(fmt::format("the new job lacks {}, since {}", what, damage_[number]));
+    }
   }
 
   Json ask(const std::string& stage, Json body) {
@@ -101,18 +123,28 @@ class Unpacking {
     // The save is by far the largest, and goes alone.
     const Index datasets = std::ssize(pack_.datasets);
     if (datasets > 0) send_dataset(0);
-    for_each_in_lanes(1, datasets, datasets_at_once(), [&](Index number) { send_dataset(number); });
+    for_each_in_lanes(1, datasets, datasets_at_once(), [&](Index number) { send_output(number); });
     source_.for_each_run_of_rows([&](ByteView rows) {
       ask("rows", {{"rows", Json::binary({rows.begin(), rows.end()})}});
     });
+  }
+
+  void send_output(Index number) {
+    try {
+      if (damage_[number].empty()) send_dataset(number);
+    } catch (const KeptDamage& damage) {
+      if (!source_.can_lack(pack_.datasets[number].manifest.id)) throw;
+      damage_[number] = damage.what();
+    }
   }
 
   void send_dataset(Index number) {
     Manifest manifest = pack_.datasets[number].manifest;
     manifest.id = id_of(number);
     Json opened = ask("dataset", {{"manifest", manifest}});
+    bool workers_failed = false;
     if (workers_read_ && !opened.at("missing").empty()) {
-      let_workers_read(pack_.datasets[number].manifest, opened.at("upload"));
+      workers_failed = !let_workers_read(pack_.datasets[number].manifest, opened.at("upload"));
       opened = ask("dataset", {{"manifest", manifest}});
     }
     const std::set<Index> missing = opened.at("missing");
@@ -127,10 +159,11 @@ class Unpacking {
     }
     send_slabs(transfer_, opened.at("upload"), slabs,
                [&](Index slab) { return payloads.at(slab); });
+    if (workers_failed) workers_read_ = false;
   }
 
-  // What they leave is sent from here, which also settles whether the copy is damaged.
-  void let_workers_read(const Manifest& manifest, const std::string& upload) {
+  // False if they fail. What they leave is sent from here, which settles whose fault that is.
+  bool let_workers_read(const Manifest& manifest, const std::string& upload) {
     Json body = source_.place;
     body["dataset"] = manifest.id;
     for (const ShardRecord& shard : manifest.shards)
@@ -144,18 +177,21 @@ class Unpacking {
       if (answer.at("is_done")) break;
       std::this_thread::sleep_for(pause);
     }
-    if (const std::string error = answer.value("error", "");
-        !error.empty() && workers_read_.exchange(false))
+    const std::string error = answer.value("error", "");
+    if (!error.empty() && !has_announced_.exchange(true))
       client_.announce(
           fmt::format("The workers cannot read the copy, so it is read from here: {}", error));
+    return error.empty();
   }
 
   const Client& client_;
   Transfer transfer_;
   const PackSource& source_;
   const PackIndex& pack_;
+  std::vector<std::string> damage_;               // by dataset; empty unless it is left out
   std::vector<std::vector<PackedShard>> shards_;  // by part
   std::atomic<bool> workers_read_ = !source_.place.is_null();
+  std::atomic<bool> has_announced_ = false;
   Json job_;
   JobId id_;
 };

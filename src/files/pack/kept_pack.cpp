@@ -27,6 +27,12 @@ std::optional<GenerationName> GenerationName::parse(const std::string& name) {
                         std::stoll(parts[3], nullptr, 16)};
 }
 
+std::string GenerationName::claim() const { return Path(text()).replace_extension(".claim"); }
+
+std::optional<GenerationName> GenerationName::of_index_or_claim(const std::string& name) {
+  return parse(name.ends_with(".claim") ? Path(name).replace_extension(".index").string() : name);
+}
+
 std::vector<GenerationName> generations_in(const FileSizes& files) {
   std::vector<GenerationName> names;
   for (const auto& [name, bytes] : files)
@@ -35,24 +41,31 @@ std::vector<GenerationName> generations_in(const FileSizes& files) {
   return names;
 }
 
-std::string kept_name(const PackedRows& run) {
-  return fmt::format("rows/{:016x}.rows", run.checksum);
+std::array<std::string, 2> kept_names(const PackedRows& run) {
+  return {fmt::format("rows/{:016x}.rows", run.checksum),
+          fmt::format("spare-rows/{:016x}.rows", run.checksum)};
 }
 
 bool is_kept_name(const std::string& name) {
   static const std::regex pattern(
-      R"((rows/[0-9a-f]{16}\.rows|(save|records)(-\d+){3}/\d+-[0-9a-f]{16}\.data))");
+      R"(((spare-)?rows/[0-9a-f]{16}\.rows|(save|records)(-\d+){3}/\d+-[0-9a-f]{16}\.data))");
   const std::string whole =
       is_partial_path(name) ? Path(name).replace_extension().replace_extension().string() : name;
-  return GenerationName::parse(whole) || std::regex_match(whole, pattern);
+  return GenerationName::of_index_or_claim(whole) || std::regex_match(whole, pattern);
+}
+
+FileSizes files_of(const Manifest& manifest) {
+  FileSizes files;
+  for (const ShardRecord& shard : manifest.shards)
+    files[kept_name(Copy::whole(manifest.id, shard))] = shard.bytes;
+  return files;
 }
 
 FileSizes files_of(const PackIndex& index) {
   FileSizes files;
-  for (const PackedRows& run : index.rows) files[kept_name(run)] = run.bytes;
-  for (const PackedDataset& dataset : index.datasets)
-    for (const ShardRecord& shard : dataset.manifest.shards)
-      files[kept_name(Copy::whole(dataset.manifest.id, shard))] = shard.bytes;
+  for (const PackedRows& run : index.rows)
+    for (const std::string& name : kept_names(run)) files[name] = run.bytes;
+  for (const PackedDataset& dataset : index.datasets) files.merge(files_of(dataset.manifest));
   return files;
 }
 
@@ -67,16 +80,40 @@ PackIndex read_generation(const Place& place, const std::string& name) {
   return std::move(*index);
 }
 
-void require_files(const PackIndex& index, const FileSizes& present) {
-  for (const auto& [name, bytes] : files_of(index))
+std::vector<const ShardRecord*> shards_not_in(const FileSizes& files, const Manifest& manifest) {
+  std::vector<const ShardRecord*> missing;
+  for (const ShardRecord& shard : manifest.shards)
+    if (!has_file(files, kept_name(Copy::whole(manifest.id, shard)), shard.bytes))
+      missing.push_back(&shard);
+  return missing;
+}
+
+std::optional<std::string> lack_of(const FileSizes& needed, const FileSizes& present) {
+  for (const auto& [name, bytes] : needed)
     if (!has_file(present, name, bytes))
-      fail<KeptDamage>("{} {}", name, present.contains(name) ? "has the wrong size" : "is missing");
+      return name + (present.contains(name) ? " has the wrong size" : " is missing");
+  return std::nullopt;
+}
+
+void require_files(const FileSizes& needed, const FileSizes& present) {
+  if (const auto lack = lack_of(needed, present)) throw KeptDamage(*lack);
+}
+
+std::optional<Bytes> sound_rows(const Place& place, const PackedRows& run,
+                                const std::string& name) {
+  try {
+    Bytes rows = place.read_whole(name);
+    return checksum(rows) == run.checksum ? std::optional(std::move(rows)) : std::nullopt;
+  } catch (const NoSuchFile&) {
+    return std::nullopt;
+  }
 }
 
 Bytes read_rows(const Place& place, const PackedRows& run) {
-  Bytes rows = read_needed(place, kept_name(run));
-  if (checksum(rows) != run.checksum) fail<KeptDamage>("{} fails its checksum", kept_name(run));
-  return rows;
+  for (const std::string& name : kept_names(run))
+    if (std::optional<Bytes> rows = sound_rows(place, run, name)) return std::move(*rows);
+  fail<KeptDamage>("{} is missing or fails its checksum, as does its spare",
+                   kept_names(run).front());
 }
 
 }  // namespace millrace::inline files

@@ -2,6 +2,8 @@
 // rows have files of their own, which generations share. docs/formats.md has the names.
 #pragma once
 
+#include <array>
+
 #include "files/pack/pack_index.hpp"
 #include "saving/kept/kept_shard.hpp"
 
@@ -15,24 +17,36 @@ struct GenerationName {
 
   std::string text() const;
   static std::optional<GenerationName> parse(const std::string& name);
+
+  // Of the empty file that says that the generation is being written.
+  std::string claim() const;
+  static std::optional<GenerationName> of_index_or_claim(const std::string& name);
 };
 
 // The latest first.
 std::vector<GenerationName> generations_in(const FileSizes& files);
 
-std::string kept_name(const PackedRows& run);
+// No save can be unpacked without all its rows, so each run of them is stored twice.
+std::array<std::string, 2> kept_names(const PackedRows& run);
 
 // Whether a cluster could have written it, whole or not. Any other file is left alone.
 bool is_kept_name(const std::string& name);
 
+FileSizes files_of(const Manifest& manifest);
 // Apart from the index itself.
 FileSizes files_of(const PackIndex& index);
 
 bool has_file(const FileSizes& files, const std::string& name, Index bytes);
+std::vector<const ShardRecord*> shards_not_in(const FileSizes& files, const Manifest& manifest);
+// What is wrong with the first of them that is not there, with its size.
+std::optional<std::string> lack_of(const FileSizes& needed, const FileSizes& present);
+
+// Nothing if that one of the run's files is missing or damaged.
+std::optional<Bytes> sound_rows(const Place& place, const PackedRows& run, const std::string& name);
 
 // These throw KeptDamage, with the cause.
 PackIndex read_generation(const Place& place, const std::string& name);
-void require_files(const PackIndex& index, const FileSizes& present);
+void require_files(const FileSizes& needed, const FileSizes& present);
 Bytes read_rows(const Place& place, const PackedRows& run);
 
 }  // namespace millrace::inline files

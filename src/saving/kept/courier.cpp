@@ -12,7 +12,6 @@
 namespace millrace::inline saving::storage {
 namespace {
 
-constexpr Index kMostAtOnce = 4;
 constexpr double kOutcomeSeconds = 3600;  // for which an outcome waits to be asked for
 // Longer than a coordinator's, since all the workers share the place at once.
 constexpr Seconds kPlacePatience{90};
@@ -23,8 +22,9 @@ constexpr double kLeastBytesPerSecond = 4e6;
 std::function<void(Index)> pace_for(const Delivery& delivery, const SharedForeground& foreground,
                                     const std::stop_token& stop) {
   constexpr double kSlackSeconds = 0.02;
+  const double passes = delivery.only_checks ? 1 : 2;
   const double seconds_per_byte =
-      std::min(delivery.seconds / static_cast<double>(delivery.shard.record.bytes + 1),
+      std::min(delivery.seconds / passes / static_cast<double>(delivery.shard.record.bytes + 1),
                1 / kLeastBytesPerSecond);
   return [&foreground, stop, seconds_per_byte, due = monotonic_seconds()](Index bytes) mutable {
     const double now = monotonic_seconds();
@@ -47,6 +47,20 @@ Payload payload_from(ShardFetcher& fetcher, const Copy& whole, const Placement& 
   };
 }
 
+// Throws KeptDamage unless the place has that shard.
+void read_back(const Place& place, const Copy& whole, const std::function<void(Index)>& pace) {
+  kept_payload(place, whole)([&](ByteView run) { pace(std::ssize(run)); });
+}
+
+bool is_sound(const Place& place, const Copy& whole, const std::function<void(Index)>& pace) {
+  try {
+    read_back(place, whole, pace);
+    return true;
+  } catch (const KeptDamage&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 Courier::Courier(Home home, Store& store, StorageServer::Protect protect)
@@ -57,18 +71,19 @@ Courier::~Courier() {
 }
 
 StorageReply Courier::ask(const Delivery& delivery) {
-  const ShardId shard{delivery.shard.dataset, delivery.shard.record.rank};
+  const std::pair work(ShardId{delivery.shard.dataset, delivery.shard.record.rank},
+                       delivery.only_checks);
   const double now = monotonic_seconds();
   const std::lock_guard lock(mutex_);
   trips_.remove_if([&](const Trip& trip) {
-    return trip.has_ended() && (trip.shard == shard ? trip.token != delivery.token
-                                                    : now - trip.asked_at > kOutcomeSeconds);
+    return trip.has_ended() && (trip.work == work ? trip.token != delivery.token
+                                                  : now - trip.asked_at > kOutcomeSeconds);
   });
-  const auto trip = std::ranges::find(trips_, shard, &Trip::shard);
+  const auto trip = std::ranges::find(trips_, work, &Trip::work);
   if (trip == trips_.end()) {
     if (const std::stop_source stop;
-        std::ranges::count(trips_, false, &Trip::has_ended) < kMostAtOnce)
-      trips_.push_back({delivery.token, shard, now, stop,
+        std::ranges::count(trips_, false, &Trip::has_ended) < kMostDeliveriesOfAWorker)
+      trips_.push_back({delivery.token, work, now, stop,
                         std::async(std::launch::async, &Courier::run, this, delivery, stop)});
   } else if (trip->token != delivery.token) {
     trip->stop.request_stop();
@@ -87,7 +102,10 @@ StorageReply Courier::run(const Delivery& delivery, const std::stop_source& stop
     validate(delivery.shard.record);
     const Store::Use use(store_, delivery.shard.dataset, stop);
     if (delivery.fetched) return fetch(delivery, stop.get_token());
-    write(delivery, stop.get_token());
+    if (delivery.only_checks)
+      check(delivery, stop.get_token());
+    else
+      write(delivery, stop.get_token());
     return {.outcome = StorageOutcome::done, .digest = delivery.shard.record.checksum};
   } catch (const std::exception& error) {
     if (!stop.stop_requested()) spdlog::warn("{}: {}", delivery.place.address, error.what());
@@ -99,13 +117,23 @@ StorageReply Courier::run(const Delivery& delivery, const std::stop_source& stop
 void Courier::write(const Delivery& delivery, const std::stop_token& stop) const {
   const ProtectTask& shard = delivery.shard;
   const Copy whole = Copy::whole(shard.dataset, shard.record);
+  const auto pace = [&] { return pace_for(delivery, home_.foreground, stop); };
+  const auto place = Place::open(delivery.place.access(home_.key), {stop, kPlacePatience, pace()});
+  if (is_sound(*place, whole, pace())) return;
   ShardFetcher fetcher(CopySource(shard.directory, home_.key, home_.name, home_.folder, stop));
-  Place::open(delivery.place.access(home_.key),
-              {stop, kPlacePatience, pace_for(delivery, home_.foreground, stop)})
-      ->write(kept_name(whole), whole.shard_bytes, [&](const auto& add) {
-        if (!pass_on_shard(whole, payload_from(fetcher, whole, shard.record.placement), add))
-          fail("{} fails its checksum on {}", whole.name(), home_.name);
-      });
+  place->write(kept_name(whole), whole.shard_bytes, [&](const auto& add) {
+    if (!pass_on_shard(whole, payload_from(fetcher, whole, shard.record.placement), add))
+      fail("{} fails its checksum on {}", whole.name(), home_.name);
+  });
+  if (is_sound(*place, whole, pace())) return;
+  place->remove(kept_name(whole));  // or the next copy would go by its name and size
+  fail("{} does not read back as it was written", kept_name(whole));
+}
+
+void Courier::check(const Delivery& delivery, const std::stop_token& stop) const {
+  read_back(*Place::open(delivery.place.access(home_.key), {stop, kPlacePatience}),
+            Copy::whole(delivery.shard.dataset, delivery.shard.record),
+            pace_for(delivery, home_.foreground, stop));
 }
 
 StorageReply Courier::fetch(const Delivery& delivery, const std::stop_token& stop) const {

@@ -18,13 +18,13 @@ class Courier {
   ~Courier();
 
   // How the delivery stands, as storage_link.hpp has it. A new one begins if there is room, once
-  // any other of its shard has been stopped. An outcome is given only once.
+  // any other that does the same has been stopped. An outcome is given only once.
   StorageReply ask(const Delivery& delivery);
 
  private:
   struct Trip {
     std::string token;
-    ShardId shard;
+    std::pair<ShardId, bool> work;  // its shard, and whether it only checks that
     double asked_at = 0;
     std::stop_source stop;
     std::future<StorageReply> outcome;
@@ -34,6 +34,7 @@ class Courier {
 
   StorageReply run(const Delivery& delivery, const std::stop_source& stop) const;
   void write(const Delivery& delivery, const std::stop_token& stop) const;
+  void check(const Delivery& delivery, const std::stop_token& stop) const;
   StorageReply fetch(const Delivery& delivery, const std::stop_token& stop) const;
 
   Home home_;

@@ -5,7 +5,7 @@
 
 namespace millrace::inline saving {
 
-MILLRACE_JSON(Delivery, token, place, shard, fetched, seconds)
+MILLRACE_JSON(Delivery, token, place, shard, fetched, seconds, only_checks)
 
 std::optional<std::uint64_t> ask_for(const Delivery& delivery, const NodeName& worker,
                                      const ClusterKey& key, const std::stop_token& stop) {

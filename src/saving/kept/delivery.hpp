@@ -9,6 +9,8 @@
 
 namespace millrace::inline saving {
 
+inline constexpr Index kMostDeliveriesOfAWorker = 4;  // at once
+
 struct Delivery {
   std::string token;  // the same each time that one try is asked for
   KeptPlace place;
@@ -16,7 +18,8 @@ struct Delivery {
   // are to go. A fetch runs on that owner, and ignores the checksum.
   ProtectTask shard;
   std::optional<Copy> fetched;  // what to read from the place; nothing for a write to it
-  double seconds = 0;           // over which a large write is spread, while a job is stepping here
+  double seconds = 0;  // over which a large write or check is spread, while a job is stepping here
+  bool only_checks = false;  // that the place has the shard, byte for byte
 };
 
 MILLRACE_HAS_JSON(Delivery);

@@ -34,6 +34,22 @@ class KeptCopies : public WeakSaves {
                               [](auto& each) { return each.second.id.kind; });
   }
 
+  void start_saving_often(Index steps = kEndless) {
+    Case settings = with_output(steps);
+    settings.checkpoint.every_steps = 2;
+    start(settings);
+  }
+
+  std::size_t most_datasets_until(Index step) {
+    std::size_t most = 0;
+    const auto is_there = [&] {
+      most = std::max(most, world_.store.kept.size());
+      return saved() >= step;
+    };
+    world_.run_until(is_there, 2000);
+    return most;
+  }
+
   Target target_{world_, 60};
 };
 
@@ -205,6 +221,44 @@ TEST_F(KeptCopies, JoinedRecordsReplaceTheirPartsOnlyOnceTheTargetHasThem) {
   });
   world_.run_for(400);
   EXPECT_GE(joined.size(), 3);
+}
+
+TEST_F(KeptCopies, RecordsStayFewHoweverManySavesAnIntervalHasAndAllComeBack) {
+  world_.ask("keep", "", {{"every", 3600}});
+  start_saving_often(1300);
+  EXPECT_LT(most_datasets_until(1200), 160);
+  replace_all_disks();
+  world_.run_until(job_, "finished", 1000);
+  expect_whole();
+}
+
+TEST_F(KeptCopies, RecordsStayFewWhileTheTargetIsDownAndAreAllKeptOnceItIsBack) {
+  start_saving_often(1300);
+  await_copy_of(2);
+  target_.denies_until = kForEver;
+  EXPECT_LT(most_datasets_until(1200), 290);
+  target_.denies_until = 0;
+  await_copy_of(1200);
+  replace_all_disks();
+  world_.run_until(job_, "finished", 1000);
+  expect_whole();
+}
+
+TEST_F(KeptCopies, NoGenerationRemovesJoinedRecordsThatAreJustReplacingTheirParts) {
+  world_.ask("keep", "", {{"every", 1}});
+  target_.seconds = 0;
+  start_saving_often();
+  world_.longest_commit_seconds = 1.5;
+  std::set<DatasetId> joined;
+  DatasetId latest;
+  world_.watchers.emplace_back([&](bool) {
+    for (const DatasetId& id : world_.store.kept)
+      if (term_that_joins(id) && joined.insert(id).second) latest = id;
+    if (!joined.empty())
+      require(target_.has_sound(status()["kept"]["place"], latest), "a join is not kept");
+  });
+  world_.run_for(400);
+  EXPECT_GE(joined.size(), 10);
 }
 
 class KeptCopiesUnderFaults : public KeptCopies, public testing::WithParamInterface<int> {};

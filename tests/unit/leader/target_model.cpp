@@ -2,7 +2,6 @@
 
 #include "leader/couriers.hpp"
 #include "leader/protection_audit.hpp"
-#include "saving/copy.hpp"
 
 namespace millrace::model {
 
@@ -34,6 +33,10 @@ void Target::tend() {
 }
 
 void Target::copy(const Errand& errand, const CopyErrand& task) {
+  if (task.items.front().is_pending) {
+    unlisted_.insert(task.items.front().dataset);
+    return report(errand.id, Json::object());
+  }
   if (std::exchange(is_taken, false))
     return report(errand.id, {{"is_taken", true}, {"error", "taken"}});
   require(progress_of(world_.store, task.job)->kept.begun == task.record.begun,
@@ -51,6 +54,11 @@ void Target::copy(const Errand& errand, const CopyErrand& task) {
       return report(errand.id, {{"error", "too few copies"}});
   }
   const bool lacks_output = written.size() < task.items.size();
+  unlisted_.clear();
+  if (const auto& last = task.items.back(); last.is_pending && written.back().id == last.dataset) {
+    unlisted_.insert(last.dataset);
+    written.pop_back();
+  }
   require(generations.emplace(folder + index, std::move(written)).second, "an index is replaced");
   ++copies;
   report(errand.id, {{"index", index}, {"lacks_output", lacks_output}},
@@ -76,26 +84,27 @@ void Target::fetch(const Errand& errand, const FetchErrand& task) {
   }
   world_.send({"", true, "keep_open", errand.id, body}, [this, id = errand.id](const Reply& reply) {
     if (reply.status != 200) return report(id, reply.body);
-    fetch_shards(id, reply.body, 0);
+    fetch_shards(id, reply.body.at("sources"));
   });
 }
 
-void Target::fetch_shards(const std::string& errand, const Json& opened, std::size_t next) {
-  if (next == opened.at("sources").size()) return report(errand, Json::object());
-  const std::pair<Rank, Copy> source = opened.at("sources").at(next);
-  const std::string upload = opened.at("upload");
-  world_.send({opened.at("user"), false, "slab_place", upload, {{"slab", source.first}}},
-              [=, this](const Reply& place) {
-                Json done = place.status == 200 ? store_slab(world_, place.body) : Json();
-                if (done.is_null()) return report(errand, {{"error", "a worker has failed"}});
-                done["record"]["checksum"] = source.second.shard_checksum;
-                ++shards_fetched;
-                world_.send({opened.at("user"), false, "slab_done", upload, done},
-                            [=, this](const Reply& taken) {
-                              if (taken.status != 200) return report(errand, taken.body);
-                              fetch_shards(errand, opened, next + 1);
-                            });
-              });
+void Target::fetch_shards(const std::string& errand,
+                          const std::vector<std::pair<Rank, Copy>>& sources) {
+  Json slabs = Json::array();
+  for (const auto& [slab, copy] : sources) slabs.push_back({{"slab", slab}});
+  world_.send({"", true, "keep_place", errand, {{"slabs", slabs}}}, [=, this](const Reply& places) {
+    if (places.status != 200) return report(errand, places.body);
+    Json done = Json::array();
+    for (const auto& [slab, copy] : sources) {
+      Json stored = store_slab(world_, places.body.at(done.size()));
+      if (stored.is_null()) return report(errand, {{"error", "a worker has failed"}});
+      stored["record"]["checksum"] = copy.shard_checksum;
+      done.push_back(std::move(stored));
+      ++shards_fetched;
+    }
+    world_.send({"", true, "keep_done", errand, {{"slabs", done}}},
+                [=, this](const Reply& taken) { report(errand, taken.body); });
+  });
 }
 
 void Target::report(const std::string& errand, Json body, std::function<void(const Reply&)> then) {
@@ -103,10 +112,11 @@ void Target::report(const std::string& errand, Json body, std::function<void(con
 }
 
 bool Target::has_sound(const std::string& place, const DatasetId& id) const {
-  return !damaged.contains(id) && std::ranges::any_of(generations, [&](const auto& each) {
-    return each.first.starts_with(place + "/") &&
-           std::ranges::count(each.second, id, &Manifest::id) > 0;
-  });
+  if (damaged.contains(id)) return false;
+  return unlisted_.contains(id) || std::ranges::any_of(generations, [&](const auto& each) {
+           return each.first.starts_with(place + "/") &&
+                  std::ranges::count(each.second, id, &Manifest::id) > 0;
+         });
 }
 
 }  // namespace millrace::model

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "leader/world.hpp"
+#include "saving/copy.hpp"
 
 namespace millrace::model {
 
@@ -29,11 +30,12 @@ class Target {
   void tend();
   void copy(const Errand& errand, const CopyErrand& task);
   void fetch(const Errand& errand, const FetchErrand& task);
-  void fetch_shards(const std::string& errand, const Json& opened, std::size_t next);
+  void fetch_shards(const std::string& errand, const std::vector<std::pair<Rank, Copy>>& sources);
   void report(const std::string& errand, Json body, std::function<void(const Reply&)> then = {});
 
   World& world_;
   std::map<std::string, double> due_;  // by errand
+  std::set<DatasetId> unlisted_;       // joined records that have files, and are in no generation
 };
 
 }  // namespace millrace::model

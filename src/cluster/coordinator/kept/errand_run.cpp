@@ -3,75 +3,113 @@
 #include "base/lanes.hpp"
 #include "base/pause.hpp"
 #include "saving/kept/kept_shard.hpp"
+#include "saving/rebuilding.hpp"
 #include "saving/storage_link.hpp"
 
 namespace millrace::coordinator {
 namespace {
 
 constexpr Index kLanes = 16;
+constexpr Index kBatch = 256;
 constexpr Index kMostFailures = 3;
 constexpr Seconds kFirstPause{0.01};
 constexpr Seconds kLongestPause{1};
 
+template <class Item>
+void for_each_batch(std::span<Item> all, const auto& take) {
+  for (Index first = 0; first < std::ssize(all); first += kBatch)
+    take(all.subspan(first, std::min(kBatch, std::ssize(all) - first)));
+}
+
 class Deliveries {
  public:
-  using Plan = std::function<Trip(Index, Index)>;
-
-  Deliveries(const ErrandRun& run, Index count, const Plan& plan) : run_(run), plan_(plan) {
-    for (Index shard = 0; shard < count; ++shard) open_.push_back({shard});
+  Deliveries(const ErrandRun& run, const Itinerary& itinerary) : run_(run), itinerary_(itinerary) {
+    for (Index shard = 0; shard < itinerary.shards; ++shard) unplanned_.push_back({shard});
   }
 
-  // After the first pass, each ends at the first few shards that are still under way. So a worker
-  // is asked about twice in all, however long it takes.
+  // Each pass over those that have begun ends at the first few that are still under way. So a
+  // worker is asked about twice for a shard, however long it takes.
   void finish() {
-    pass(std::ssize(open_));
-    for (Seconds pause = kFirstPause; !open_.empty();) {
+    for (Seconds pause = kFirstPause;
+         !unplanned_.empty() || !waiting_.empty() || !begun_.empty();) {
+      if (monotonic_seconds() - reported_at_ > kLongestPause.count()) report();
+      plan();
+      begin();
       pause_unless_stopped(run_.stop, pause);
-      pause = pass(kLanes) ? kFirstPause : std::min(2 * pause, kLongestPause);
+      ask_some(begun_, kLanes);
+      pause = settle() ? kFirstPause : std::min(2 * pause, kLongestPause);
     }
+    report();
   }
 
  private:
-  struct Shard {
-    Index number = 0;
-    Index failures = 0;
-    std::optional<Trip> trip;
-    bool is_done = false;
+  struct Shard : Itinerary::Try {
+    Trip trip;
+    bool has_failed = false;
+    std::optional<std::uint64_t> checksum;  // once it has arrived
+
+    bool has_ended() const { return has_failed || checksum; }
   };
 
-  // Returns whether any shard was done.
-  bool pass(Index most_under_way) {
-    std::atomic<Index> under_way = 0;
-    for_each_in_lanes(0, std::ssize(open_), kLanes, [&](Index place) {
-      if (under_way >= most_under_way) return;
-      while (!try_asking(open_[place])) open_[place].trip.reset();
-      if (!open_[place].is_done) ++under_way;
+  void plan() {
+    for_each_batch(std::span(unplanned_), [&](std::span<const Itinerary::Try> tries) {
+      for (auto each = tries.begin(); Trip & trip : itinerary_.plan(tries)) {
+        trip.delivery.token = fmt::format("{} {}", run_.errand.id, each->failures);
+        waiting_.push_back({*each++, std::move(trip)});
+      }
     });
-    return std::erase_if(open_, std::mem_fn(&Shard::is_done)) > 0;
+    unplanned_.clear();
   }
 
-  // False if the trip has failed.
-  bool try_asking(Shard& shard) {
+  void begin() {
+    const std::size_t before = begun_.size();
+    for (Shard& shard : std::exchange(waiting_, {})) {
+      Index& load = loads_[shard.trip.worker];
+      const bool has_room = load < kMostDeliveriesOfAWorker;
+      if (has_room) ++load;
+      (has_room ? begun_ : waiting_).push_back(std::move(shard));
+    }
+    ask_some(std::span(begun_).subspan(before), itinerary_.shards);
+  }
+
+  // Returns whether any trip had ended.
+  bool settle() {
+    for (const Shard& shard : begun_) {
+      if (shard.has_ended()) --loads_[shard.trip.worker];
+      if (shard.has_failed) unplanned_.push_back({shard.shard, shard.failures});
+      if (shard.checksum) arrived_.push_back({shard.shard, *shard.checksum});
+    }
+    return std::erase_if(begun_, std::mem_fn(&Shard::has_ended)) > 0;
+  }
+
+  void report() {
+    for_each_batch(std::span(arrived_), itinerary_.on_arrival);
+    arrived_.clear();
+    reported_at_ = monotonic_seconds();
+  }
+
+  void ask_some(std::span<Shard> shards, Index most_under_way) const {
+    std::atomic<Index> under_way = 0;
+    for_each_in_lanes(0, std::ssize(shards), kLanes, [&](Index place) {
+      if (under_way >= most_under_way || shards[place].has_ended()) return;
+      ask(shards[place]);
+      if (!shards[place].has_ended()) ++under_way;
+    });
+  }
+
+  void ask(Shard& shard) const {
     if (run_.stop.stop_requested()) fail("the errand has been given up");
-    if (!shard.trip) {
-      shard.trip = plan_(shard.number, shard.failures);
-      shard.trip->delivery.token = fmt::format("{} {}", run_.errand.id, shard.failures);
-    }
-    const Trip& trip = *shard.trip;
-    std::optional<std::uint64_t> checksum;
     try {
-      checksum = ask_for(trip.delivery, trip.worker, run_.key, run_.stop);
+      shard.checksum = ask_for(shard.trip.delivery, shard.trip.worker, run_.key, run_.stop);
     } catch (const std::runtime_error& error) {
-      if (!run_.stop.stop_requested()) count_failure(shard, error);
-      return false;
+      if (run_.stop.stop_requested()) throw;
+      count_failure(shard, error);
+      shard.has_failed = true;
     }
-    if (checksum) trip.on_done(*checksum);
-    shard.is_done = checksum.has_value();
-    return true;
   }
 
   static void count_failure(Shard& shard, const std::runtime_error& error) {
-    const Trip& trip = *shard.trip;
+    const Trip& trip = shard.trip;
     const auto* const refusal = dynamic_cast<const storage::StorageRefusal*>(&error);
     if (const auto failed = refusal ? refusal->reply.failed : std::vector{trip.worker};
         !failed.empty())
@@ -82,9 +120,26 @@ class Deliveries {
   }
 
   const ErrandRun& run_;
-  const Plan& plan_;
-  std::vector<Shard> open_;
+  const Itinerary& itinerary_;
+  std::vector<Itinerary::Try> unplanned_;
+  std::vector<Shard> waiting_;               // for their workers to have room
+  std::vector<Shard> begun_;                 // the earliest first
+  std::map<NodeName, Index> loads_;          // how many of those each worker has
+  std::vector<Itinerary::Arrival> arrived_;  // and not yet reported
+  double reported_at_ = monotonic_seconds();
 };
+
+// The owner comes first. Any holder can stand in for it, by reading the others' fragments.
+Trip trip_of_holder(const DatasetAccess& access, const ShardRecord& shard, Index failures,
+                    Delivery delivery) {
+  delivery.shard = {access.manifest->id, shard};
+  std::vector<NodeName> up = nodes_of(shard.placement);
+  std::erase_if(up, [&](const NodeName& node) { return !access.directory.contains(node); });
+  if (up.empty())
+    fail("no worker with shard {} of {} is up", shard.rank, access.manifest->id.text());
+  for (const NodeName& node : up) delivery.shard.directory[node] = access.directory.at(node);
+  return {up[failures % std::ssize(up)], std::move(delivery)};
+}
 
 }  // namespace
 
@@ -99,8 +154,21 @@ Json ErrandRun::tell(const std::string& action, Json body) const {
       {.administrator = true, .action = action, .target = errand.id, .body = std::move(body)});
 }
 
-void deliver_all(const ErrandRun& run, Index count, const Deliveries::Plan& plan) {
-  Deliveries(run, count, plan).finish();
+void deliver_all(const ErrandRun& run, const Itinerary& itinerary) {
+  Deliveries(run, itinerary).finish();
+}
+
+void deliver_by_holders(const ErrandRun& run, const DatasetAccess& access,
+                        std::span<const ShardRecord* const> shards, const Delivery& model) {
+  const auto plan = [&](std::span<const Itinerary::Try> tries) {
+    std::vector<Trip> trips;
+    for (const auto& [number, failures] : tries) {
+      trips.push_back(trip_of_holder(access, *shards[number], failures, model));
+      trips.back().delivery.place = run.errand.place;
+    }
+    return trips;
+  };
+  deliver_all(run, {std::ssize(shards), plan});
 }
 
 }  // namespace millrace::coordinator

@@ -24,20 +24,40 @@ struct ErrandRun {
 struct Trip {
   NodeName worker;
   Delivery delivery;  // without its token
-  std::function<void(std::uint64_t checksum)> on_done = [](std::uint64_t) {};
   // With the nodes that failed, if the fault was not the place's.
   std::function<void(const std::vector<NodeName>&, const std::string& why)> on_failure =
       [](const auto&, const auto&) {};
 };
 
-// Has `count` shards moved, all at once, and returns when all are. `plan` should choose another
-// worker after each failure, and is called from several threads. Throws once one shard has failed
-// several times: KeptDamage, if that was the last worker's verdict.
-void deliver_all(const ErrandRun& run, Index count,
-                 const std::function<Trip(Index shard, Index failures)>& plan);
+// The trips of some shards, which go by their numbers from 0. The functions are given many at a
+// time, since each call may cost the leader time in proportion to the cluster.
+struct Itinerary {
+  struct Try {
+    Index shard = 0;
+    Index failures = 0;
+  };
+  struct Arrival {
+    Index shard = 0;
+    std::uint64_t checksum = 0;
+  };
 
-// Each does its errand and tells the leader, or throws.
-void write_generation(const ErrandRun& run, const leader::CopyErrand& task);
+  Index shards = 0;
+  // It should choose another worker after each failure.
+  std::function<std::vector<Trip>(std::span<const Try>)> plan;
+  std::function<void(std::span<const Arrival>)> on_arrival = [](auto) {};
+};
+
+// Has all the workers move their shards at once, and returns when they have. Throws once one shard
+// has failed several times: KeptDamage, if that was the last worker's verdict.
+void deliver_all(const ErrandRun& run, const Itinerary& itinerary);
+
+// Has the holders of these shards each do a delivery like `model`, to the errand's place.
+void deliver_by_holders(const ErrandRun& run, const DatasetAccess& access,
+                        std::span<const ShardRecord* const> shards, const Delivery& model);
+
+// Each does its errand and tells the leader, or throws. The first returns whether the place is now
+// due to be scrubbed.
+bool write_copy(const ErrandRun& run, const leader::CopyErrand& task);
 void fetch_dataset(const ErrandRun& run, const leader::FetchErrand& task);
 
 }  // namespace millrace::coordinator

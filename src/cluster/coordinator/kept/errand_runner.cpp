@@ -10,17 +10,18 @@ namespace {
 
 constexpr Seconds kLookInterval{0.2};
 
-void do_errand(const ErrandRun& run) {
+// Returns whether its place is due to be scrubbed.
+bool do_errand(const ErrandRun& run) {
   try {
     if (const auto* const copy = std::get_if<leader::CopyErrand>(&run.errand.task))
-      write_generation(run, *copy);
-    else
-      fetch_dataset(run, std::get<leader::FetchErrand>(run.errand.task));
+      return write_copy(run, *copy);
+    fetch_dataset(run, std::get<leader::FetchErrand>(run.errand.task));
   } catch (const std::exception& error) {
     spdlog::warn("{}: {}", run.errand.place.address, error.what());
     run.tell("keep_report", {{"error", error.what()},
                              {"is_damage", dynamic_cast<const KeptDamage*>(&error) != nullptr}});
   }
+  return false;
 }
 
 }  // namespace
@@ -28,6 +29,7 @@ void do_errand(const ErrandRun& run) {
 ErrandRunner::ErrandRunner(const Site& site, const Election& election)
     : key_(site.cluster.key()),
       election_(election),
+      scrubber_(key_),
       thread_("keeping copies", [this] { return follow_leader(); }) {}
 
 ErrandRunner::~ErrandRunner() {
@@ -52,7 +54,9 @@ Seconds ErrandRunner::follow_leader() {
       Running begun{leadership->term()};
       const ErrandRun run{*leadership, key_, *errand, begun.stop.get_token(),
                           begun.term_end.get_token()};
-      begun.thread = std::async(std::launch::async, [leadership, errand, run] { do_errand(run); });
+      begun.thread = std::async(std::launch::async, [this, leadership, errand, run] {
+        if (do_errand(run)) scrubber_.add(leadership, errand);
+      });
       running_.emplace(errand->id, std::move(begun));
     }
   }

@@ -6,6 +6,7 @@
 
 #include "cluster/coordinator/background.hpp"
 #include "cluster/coordinator/election.hpp"
+#include "cluster/coordinator/kept/scrubber.hpp"
 
 namespace millrace::coordinator {
 
@@ -26,6 +27,7 @@ class ErrandRunner {
 
   ClusterKey key_;
   const Election& election_;
+  Scrubber scrubber_;
   std::map<std::string, Running> running_;  // by id
   Background thread_;
 };

@@ -12,35 +12,67 @@ Manifest manifest_in_index(const ErrandRun& run, const leader::FetchErrand& task
   return std::move(index.datasets.front().manifest);
 }
 
+class Fetch {
+ public:
+  Fetch(const ErrandRun& run, const Json& opened) : run_(run), sources_(opened.at("sources")) {
+    placed_.resize(sources_.size());
+  }
+
+  Itinerary itinerary() {
+    return {std::ssize(sources_), std::bind_front(&Fetch::plan, this),
+            std::bind_front(&Fetch::report, this)};
+  }
+
+ private:
+  struct Placed {
+    ShardRecord record;
+    std::map<NodeName, std::string> boots;
+  };
+
+  std::vector<Trip> plan(std::span<const Itinerary::Try> tries) {
+    Json slabs = Json::array();
+    for (const auto& [number, failures] : tries)
+      slabs.push_back({{"slab", sources_[number].first}, {"tries", failures}});
+    std::vector<Trip> trips;
+    for (auto each = tries.begin(); const Json& place : run_.tell("keep_place", {{"slabs", slabs}}))
+      trips.push_back(trip_to(place, (each++)->shard));
+    return trips;
+  }
+
+  Trip trip_to(const Json& place, Index number) {
+    placed_[number] = {place.at("record"), place.at("boots")};
+    const ShardRecord& record = placed_[number].record;
+    return {record.placement.owner,
+            {.place = run_.errand.place,
+             .shard = {place.at("shard").get<ShardId>().dataset, record, {}, place.at("directory")},
+             .fetched = sources_[number].second},
+            [this, owner = record.placement.owner](const auto& failed, const auto& why) {
+              run_.tell("keep_failed", {{"owner", owner}, {"failed", failed}, {"error", why}});
+            }};
+  }
+
+  void report(std::span<const Itinerary::Arrival> arrivals) {
+    Json slabs = Json::array();
+    for (const auto& [number, checksum] : arrivals) {
+      Placed made = std::exchange(placed_[number], {});
+      made.record.checksum = checksum;
+      slabs.push_back({{"record", made.record}, {"boots", made.boots}});
+    }
+    run_.tell("keep_done", {{"slabs", std::move(slabs)}});
+  }
+
+  const ErrandRun& run_;
+  std::vector<std::pair<Rank, Copy>> sources_;  // with their slabs
+  std::vector<Placed> placed_;                  // for each of those, as of its latest try
+};
+
 }  // namespace
 
 void fetch_dataset(const ErrandRun& run, const leader::FetchErrand& task) {
-  const Json opened =
-      run.tell("keep_open", task.index.empty() ? Json::object()
-                                               : Json{{"manifest", manifest_in_index(run, task)}});
-  const auto ask_of_upload = [&](const char* action, Json body) {
-    return run.ask({opened.at("user"), false, action, opened.at("upload"), std::move(body)});
-  };
-  const std::vector<std::pair<Rank, Copy>> sources = opened.at("sources");  // with their slabs
-  deliver_all(run, std::ssize(sources), [&](Index number, Index failures) {
-    const Json place =
-        ask_of_upload("slab_place", {{"slab", sources[number].first}, {"tries", failures}});
-    const ShardRecord record = place.at("record");
-    Trip trip{
-        record.placement.owner,
-        {.place = run.errand.place,
-         .shard = {place.at("shard").get<ShardId>().dataset, record, {}, place.at("directory")},
-         .fetched = sources[number].second}};
-    trip.on_done = [&ask_of_upload, record, boots = place.at("boots")](std::uint64_t checksum) {
-      ShardRecord made = record;
-      made.checksum = checksum;
-      ask_of_upload("slab_done", {{"record", made}, {"boots", boots}});
-    };
-    trip.on_failure = [&ask_of_upload, owner = trip.worker](const auto& failed, const auto& why) {
-      ask_of_upload("slab_failed", {{"owner", owner}, {"failed", failed}, {"error", why}});
-    };
-    return trip;
-  });
+  Json body = Json::object();
+  if (!task.index.empty()) body["manifest"] = manifest_in_index(run, task);
+  Fetch fetch(run, run.tell("keep_open", std::move(body)));
+  deliver_all(run, fetch.itinerary());
   run.tell("keep_report", Json::object());
 }
 

@@ -1,20 +1,21 @@
 // The order of the steps is what keeps a whole generation from harm:
 //
-// 1. List the folder, and only then confirm that this leader still leads. So the listing has
-// nothing
-//    that a later leader wrote.
-// 2. Have the missing files written. A file has its name only once it is whole.
-// 3. See that they are all there, and write the index.
-// 4. List again. Of two clusters that share the folder, at least one now sees the other's index,
-//    and leaves the folder to it.
-// 5. Have the leader record the generation, and remove what the first listing had and no staying
-//    generation needs. No later one can need it either, since a job's saves only move forward. So
-//    the removal is right however late it happens.
+// 1. Write a claim, list the folder, and only then confirm that this leader still leads. So the
+//    listing has nothing that a later leader wrote. And of two clusters that share the folder, at
+//    least one sees the other's claim or index, and leaves the folder to it.
+// 2. Remove what unfinished tries have left, since it may be what fills the target.
+// 3. Have the missing files written. A file has its name only once it is whole.
+// 4. See that they are all there, and write the index.
+// 5. Have the leader record the generation, and remove what no staying generation needs.
+//
+// Only what the first listing had is ever removed. No later generation can need it, since a job's
+// saves only move forward. So a removal is right however late it happens.
+#include <spdlog/spdlog.h>
+
 #include "base/lanes.hpp"
 #include "case/packed_rows.hpp"
 #include "cluster/coordinator/kept/errand_run.hpp"
 #include "files/pack/kept_pack.hpp"
-#include "saving/rebuilding.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -23,17 +24,12 @@ using leader::CopyErrand;
 
 constexpr Index kRowsInARun = 2048;
 constexpr Index kLanes = 4;
+constexpr const char* kLabel = "README.txt";
 
-// The owner comes first. Any holder can stand in for it, by reading the others' fragments.
-Trip trip_for(const DatasetAccess& access, const ShardRecord& shard, Index failures) {
-  Trip trip{.delivery = {.shard = {access.manifest->id, shard}}};
-  std::vector<NodeName> up = nodes_of(shard.placement);
-  std::erase_if(up, [&](const NodeName& node) { return !access.directory.contains(node); });
-  if (up.empty())
-    fail("no worker with shard {} of {} is up", shard.rank, access.manifest->id.text());
-  for (const NodeName& node : up) trip.delivery.shard.directory[node] = access.directory.at(node);
-  trip.worker = up[failures % std::ssize(up)];
-  return trip;
+DatasetAccess access_to(const ErrandRun& run, const DatasetId& id) {
+  auto access = run.leadership.view([&](const Leader& leader) { return leader.dataset(id); });
+  if (!access) fail("{} has been deleted", id.text());
+  return std::move(*access);
 }
 
 class GenerationWriter {
@@ -49,149 +45,197 @@ class GenerationWriter {
                task.items.front().dataset.step,
                task.edition,
                as_binary(task.records)},
-        name_(GenerationName{task.record.begun, index_.step, task.author}.text()) {}
+        name_{task.record.begun, index_.step, task.author} {}
 
-  void write() {
-    write_label();
+  bool write() {
+    write_claim();
     before_ = place_->list();
     run_.leadership.confirm();
-    if (has_foreign_index(before_)) return leave_folder();
-    check_earlier_generations();
-    write_datasets();
+    if (is_anothers(before_)) return leave_folder();
+    read_earlier_generations();
+    remove_leftovers();
+    if (!before_.contains(kLabel)) write_label();
+    const FileSizes written = write_datasets();
     write_rows();
-    require_files(index_, place_->list());
+    const FileSizes after = place_->list();
     run_.leadership.confirm();
-    place_->write_whole(name_, bytes_of(index_.text()));
-    if (has_foreign_index(place_->list())) {
-      place_->remove(name_);
-      return leave_folder();
-    }
-    const Json taken = run_.tell(
-        "keep_report", {{"index", name_}, {"lacks_output", lacks_output_}, {"damaged", damaged_}});
-    remove_all_but(taken.at("staying"));
+    if (is_anothers(after)) return leave_folder();
+    require_files(written, after);
+    place_->write_whole(name_.text(), bytes_of(index_.text()));
+    read_generation(*place_, name_.text());
+    const Json taken = run_.tell("keep_report", report_on(after));
+    indexes_[name_.text()] = std::move(index_);
+    remove(needless_beside(taken.at("staying")));
+    return taken.at("scrubs");
   }
 
  private:
   // It makes the job's folder, but never the target, which may be a share that is not mounted.
-  void write_label() const {
+  void write_claim() const {
     const std::size_t slash = access_.address.rfind('/');
     Place::open({access_.address.substr(0, slash), access_.s3}, {run_.stop})
-        ->write_whole(
-            access_.address.substr(slash + 1) + "/README.txt",
-            bytes_of(fmt::format("millrace keeps job {} of {} here. To go on with it in any "
-                                 "cluster, give this folder to `millrace unpack`.\n",
-                                 task_.job, task_.user)));
+        ->write_whole(access_.address.substr(slash + 1) + "/" + name_.claim(), {});
   }
 
-  // A copy of this cluster writes such an index, and so did this one before it was restored from a
-  // backup.
-  bool has_foreign_index(const FileSizes& files) const {
+  void write_label() const {
+    place_->write_whole(
+        kLabel, bytes_of(fmt::format("millrace keeps job {} of {} here. To go on with it in any "
+                                     "cluster, give this folder to `millrace unpack`.\n",
+                                     task_.job, task_.user)));
+  }
+
+  // Whether a copy of this cluster has written there since the last generation, or this one did
+  // before it was restored from a backup.
+  bool is_anothers(const FileSizes& files) const {
     const leader::KeptRecord& record = task_.record;
     const Index last = record.generations.empty() ? 0 : record.generations.back().number;
-    return std::ranges::any_of(generations_in(files), [&](const GenerationName& each) {
-      return each.number > last &&
-             (each.number > record.begun || std::ranges::count(record.authors, each.author) == 0);
+    return std::ranges::any_of(files, [&](const auto& file) {
+      const auto name = GenerationName::of_index_or_claim(file.first);
+      return name && name->number > last &&
+             (name->number > record.begun || std::ranges::count(record.authors, name->author) == 0);
     });
   }
 
-  void leave_folder() const {
+  bool leave_folder() const {
+    remove({name_.claim()});
     run_.tell("keep_report", {{"is_taken", true}, {"error", "it is moving to a new folder"}});
+    return false;
   }
 
-  void check_earlier_generations() {
+  void read_earlier_generations() {
     for (const leader::Generation& each : task_.record.generations) {
       if (each.place != access_.address) continue;
       try {
-        const PackIndex index = read_generation(*place_, each.index);
-        require_files(index, before_);
-        earlier_[each.index] = files_of(index);
+        const PackIndex& index = indexes_[each.index] = read_generation(*place_, each.index);
         // Any run that was full is the same in every later generation.
         index_.rows = index.rows;
-        index_.rows.resize(index.step.value / kRowsInARun);
+        if (index.step != index_.step) index_.rows.resize(index.step.value / kRowsInARun);
       } catch (const KeptDamage& damage) {
         damaged_[each.index] = damage.what();
       }
     }
   }
 
-  void write_datasets() {
-    std::vector<std::optional<PackedDataset>> written(task_.items.size());
+  // Their rows stay for now, since this generation may have the same. So does a generation that the
+  // leader has not recorded, if it is the only one.
+  void remove_leftovers() {
+    if (indexes_.empty() && !generations_in(before_).empty()) return;
+    std::vector<std::string> staying{name_.claim()};
+    for (const leader::Generation& each : task_.record.generations) staying.push_back(each.index);
+    std::vector<std::string> names = needless_beside(staying);
+    std::erase_if(names, [](const std::string& name) { return name.ends_with(".rows"); });
+    if (remove(names))
+      for (const std::string& name : names) before_.erase(name);
+  }
+
+  // Returns the files that must now be there. The index also lists any output that neither the
+  // cluster nor the place has whole, so that `unpack` can say what it lacks.
+  FileSizes write_datasets() {
+    const Index count = std::ssize(task_.items);
+    index_.datasets.resize(count);
     const auto write_one = [&](Index number) {
-      written[number] = write_dataset(task_.items[number]);
+      index_.datasets[number] = write_dataset(task_.items[number]);
     };
     // Saves go one at a time, so that each worker keeps to its pace.
     const Index saves = std::ranges::count(task_.items, DatasetKind::save,
                                            [](const auto& item) { return item.dataset.kind; });
     for_each_in_lanes(0, saves, 1, write_one);
-    for_each_in_lanes(saves, std::ssize(written), kLanes, write_one);
-    if (task_.items.back().is_pending) written.pop_back();
-    for (std::optional<PackedDataset>& dataset : written)
-      if (dataset) index_.datasets.push_back(std::move(*dataset));
-    lacks_output_ = index_.datasets.size() < written.size();
+    for_each_in_lanes(saves, count, kLanes, write_one);
+    FileSizes written;
+    for (Index number = 0; number < count; ++number)
+      if (!task_.items[number].is_unreadable)
+        written.merge(files_of(index_.datasets[number].manifest));
+    if (task_.items.back().is_pending) index_.datasets.pop_back();
+    return written;
   }
 
-  // Nothing for output that neither the cluster nor the place has whole.
-  std::optional<PackedDataset> write_dataset(const CopyErrand::Item& item) const {
-    const auto access =
-        run_.leadership.view([&](const Leader& leader) { return leader.dataset(item.dataset); });
-    if (!access) fail("{} has been deleted", item.dataset.text());
-    std::vector<const ShardRecord*> missing;
-    for (const ShardRecord& shard : access->manifest->shards)
-      if (task_.unsound.contains(item.dataset) ||
-          !has_file(before_, kept_name(Copy::whole(item.dataset, shard)), shard.bytes))
-        missing.push_back(&shard);
-    if (item.is_unreadable && !missing.empty()) return std::nullopt;
-    deliver_all(run_, std::ssize(missing), [&](Index number, Index failures) {
-      Trip trip = trip_for(*access, *missing[number], failures);
-      trip.delivery.place = run_.errand.place;
-      trip.delivery.seconds = task_.seconds;
-      return trip;
-    });
-    return PackedDataset::of(*access->manifest, item.is_snapshot);
+  PackedDataset write_dataset(const CopyErrand::Item& item) const {
+    static const FileSizes none;
+    const DatasetAccess access = access_to(run_, item.dataset);
+    const FileSizes& trusted = task_.unsound.contains(item.dataset) ? none : before_;
+    if (!item.is_unreadable)
+      deliver_by_holders(run_, access, shards_not_in(trusted, *access.manifest),
+                         {.seconds = task_.seconds});
+    return PackedDataset::of(*access.manifest, item.is_snapshot);
   }
 
-  bool is_sound(const PackedRows& run) const {
-    try {
-      read_rows(*place_, run);
-      return true;
-    } catch (const KeptDamage&) {
-      return false;
-    }
+  // Makes either of its files from the other, if need be. False if neither is sound.
+  bool mend(const PackedRows& run) const {
+    const auto [name, spare_name] = kept_names(run);
+    const auto rows = sound_rows(*place_, run, name), spare = sound_rows(*place_, run, spare_name);
+    if (rows && !spare) place_->write_whole(spare_name, *rows);
+    if (spare && !rows) place_->write_whole(name, *spare);
+    return rows || spare;
   }
 
   // Every generation needs all the earlier rows, and they are small, so they are read back.
   void write_rows() {
-    index_.rows.erase(std::ranges::find_if(index_.rows, [&](auto& run) { return !is_sound(run); }),
-                      index_.rows.end());
-    for (Step first(std::ssize(index_.rows) * kRowsInARun + 1); first <= index_.step;
-         first = first + kRowsInARun) {
+    const Index known = std::ssize(index_.rows);
+    index_.rows.resize(ceil_div(index_.step.value, kRowsInARun));
+    for_each_in_lanes(0, std::ssize(index_.rows), kLanes, [&](Index number) {
+      PackedRows& run = index_.rows[number];
+      if (number < known && mend(run)) return;
+      const Step first(number * kRowsInARun + 1);
       const Step last = std::min(first + (kRowsInARun - 1), index_.step);
       const std::vector<Row> rows = run_.leadership.rows().read(task_.job, first, last);
       if (std::ssize(rows) != last - first + 1) fail("its rows have been deleted");
       const Bytes packed = pack_rows(rows);
-      const PackedRows run{std::ssize(packed), checksum(packed)};
-      place_->write_whole(kept_name(run), packed);
-      index_.rows.push_back(run);
-    }
+      run = {std::ssize(packed), checksum(packed)};
+      for (const std::string& name : kept_names(run)) place_->write_whole(name, packed);
+      if (!mend(run)) fail("its rows do not read back as they were written");
+    });
+    for (const auto& [name, earlier] : indexes_)
+      if (!earlier.rows.empty() && !mend(earlier.rows.back()))
+        damaged_[name] = fmt::format("the last rows of step {} are lost", earlier.step);
   }
 
-  // The errand has ended, so only the term's end may stop this. Indexes go before their files.
-  void remove_all_but(const std::vector<std::string>& staying) {
-    FileSizes needed = files_of(index_);
+  // An earlier generation is given up only for its own index, save or rows, and never for output.
+  Json report_on(const FileSizes& after) {
+    std::string mended;
+    for (const auto& [name, index] : indexes_) {
+      if (auto lack = lack_of(files_of(index.datasets.at(0).manifest), after))
+        damaged_[name] = *lack;
+      FileSizes there = files_of(index);
+      std::erase_if(there, [&](auto& file) { return !has_file(after, file.first, file.second); });
+      mended = lack_of(there, before_).value_or(mended);
+    }
+    return {{"index", name_.text()},
+            {"lacks_output", lack_of(files_of(index_), after).has_value()},
+            {"damaged", damaged_},
+            {"mended", mended}};
+  }
+
+  std::vector<std::string> needless_beside(const std::vector<std::string>& staying) const {
+    FileSizes needed;
     for (const std::string& name : staying) {
       needed[name] = 0;
-      needed.merge(earlier_[name]);
+      if (indexes_.contains(name)) needed.merge(files_of(indexes_.at(name)));
     }
     std::set<std::string> live;
     for (const CopyErrand::Item& item : task_.items) live.insert(kept_folder(item.dataset));
-    std::array<std::vector<std::string>, 2> turns;
+    std::vector<std::string> names;
     for (const auto& [name, bytes] : before_)
       if (!needed.contains(name) && is_kept_name(name) &&
           (is_partial_path(name) || !live.contains(name.substr(0, name.find('/') + 1))))
-        turns[GenerationName::parse(name) ? 0 : 1].push_back(name);
-    const auto place = Place::open(access_, {run_.term_end});
-    for (const std::vector<std::string>& names : turns)
-      for_each_in_lanes(0, std::ssize(names), kLanes, [&](Index at) { place->remove(names[at]); });
+        names.push_back(name);
+    return names;
+  }
+
+  // Indexes go before their files. The errand may have ended, so only the term's end stops this.
+  // Returns false if some are left, which must not prevent a copy.
+  bool remove(const std::vector<std::string>& all) const {
+    std::array<std::vector<std::string>, 2> turns;
+    for (const std::string& name : all) turns[GenerationName::parse(name) ? 0 : 1].push_back(name);
+    try {
+      const auto place = Place::open(access_, {run_.term_end});
+      for (const std::vector<std::string>& names : turns)
+        for_each_in_lanes(0, std::ssize(names), kLanes,
+                          [&](Index at) { place->remove(names[at]); });
+      return true;
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("{}: {}", access_.address, error.what());
+      return false;
+    }
   }
 
   const ErrandRun& run_;
@@ -199,17 +243,20 @@ class GenerationWriter {
   PlaceAccess access_;
   std::unique_ptr<Place> place_;
   PackIndex index_;
-  std::string name_;
-  bool lacks_output_ = false;
+  GenerationName name_;
   FileSizes before_;
-  std::map<std::string, FileSizes> earlier_;    // the files of each sound generation, by index
-  std::map<std::string, std::string> damaged_;  // what is wrong with each other one
+  std::map<std::string, PackIndex> indexes_;    // of the committed generations that can be read
+  std::map<std::string, std::string> damaged_;  // why each earlier one is useless, by its index
 };
 
 }  // namespace
 
-void write_generation(const ErrandRun& run, const CopyErrand& task) {
-  GenerationWriter(run, task).write();
+bool write_copy(const ErrandRun& run, const CopyErrand& task) {
+  if (!task.items.front().is_pending) return GenerationWriter(run, task).write();
+  const DatasetAccess joined = access_to(run, task.items.front().dataset);
+  deliver_by_holders(run, joined, shards_not_in({}, *joined.manifest), {.seconds = task.seconds});
+  run.tell("keep_report", Json::object());
+  return false;
 }
 
 }  // namespace millrace::coordinator

@@ -41,10 +41,11 @@ RecordsIndex index_of(const Manifest& records) {
 
 // Records after a fallback, or after the kept copy, stay as their solvers wrote them, so that a
 // rebuild can make them again.
-Candidate candidate_of(const Cluster& cluster, const Job& job, const Dataset& dataset) {
+Candidate candidate_of(const Cluster& cluster, const Job& job, const Dataset& dataset,
+                       bool waits_for_target) {
   Candidate candidate{&dataset.next.manifest};
   if (dataset.id().step > job.durable->progress.earliest() || is_unreadable(dataset) ||
-      (cluster.ledger.keep && generation_with(cluster, job, dataset.id()) == nullptr))
+      (waits_for_target && generation_with(cluster, job, dataset.id()) == nullptr))
     return candidate;
   try {
     RecordsIndex index = index_of(*candidate.manifest);
@@ -77,8 +78,9 @@ Index most_shard_bytes(const Job& job) {
 // The earliest run of datasets that is worth joining, at its longest. It may be empty.
 Parts choose_parts(const Cluster& cluster, const Job& job) {
   std::vector<Candidate> all;
+  const bool waits_for_target = joins_wait_for_target(cluster, job);
   for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::records))
-    all.push_back(candidate_of(cluster, job, cluster.datasets.at(id)));
+    all.push_back(candidate_of(cluster, job, cluster.datasets.at(id), waits_for_target));
   const Index most = std::ssize(all) < kFewestParts ? 0 : most_shard_bytes(job);
   Parts parts;
   for (auto first = all.begin(); first != all.end() && parts.empty(); ++first) {
@@ -307,7 +309,10 @@ void adopt_join(Cluster& cluster, Job& job) {
   if (joined == nullptr || !joined->protection || parts_of(cluster, *join).empty() ||
       is_being_fetched_in_parts(job) || !is_as_safe_as_its_parts(cluster, *joined))
     return;
-  if (cluster.ledger.keep && job.keeping.written_join != joined->id()) return;
+  if (cluster.ledger.keep && job.keeping.written_join != joined->id()) {
+    if (joins_wait_for_target(cluster, job)) return;
+    job.keeping.unsound.emplace(job.progress().kept.place, joined->id());
+  }
   joined->next.kept = true;
   joined->holds.erase(kJoinsHold);
   job.new_datasets.push_back(joined->id());

@@ -4,7 +4,8 @@
 // A joined dataset is first committed without being kept, and is repaired like any other. It takes
 // its parts' place together with a save, once it is as safe as they are. So whatever lists a job's
 // data by its save, such as a pack in parts or a coordinator's backup, never sees the change.
-// If the cluster keeps copies, it must also have been written to the target.
+// If the cluster keeps copies, it must also have been written to the target, unless that has
+// fallen far behind.
 #pragma once
 
 #include "cluster/leader/state/cluster.hpp"

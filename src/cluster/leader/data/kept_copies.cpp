@@ -1,5 +1,7 @@
 #include "cluster/leader/data/kept_copies.hpp"
 
+#include "cluster/leader/data/datasets.hpp"
+
 namespace millrace::leader {
 namespace {
 
@@ -38,6 +40,17 @@ Step earliest_future_source(const Progress& progress) {
   return std::min(progress.earliest(), kept.generations.empty()
                                            ? kept.begun_step.value_or(progress.saved())
                                            : kept.generations.front().save.step);
+}
+
+Index uncopied_records(const Cluster& cluster, const Job& job) {
+  const std::vector<const Generation*> generations = generations_in_reach(cluster, job);
+  const Step copied = generations.empty() ? Step(0) : generations.back()->save.step;
+  return std::ranges::count_if(kept_datasets(cluster, job.id, DatasetKind::records),
+                               [&](const DatasetId& id) { return id.step > copied; });
+}
+
+bool joins_wait_for_target(const Cluster& cluster, const Job& job) {
+  return cluster.ledger.keep && uncopied_records(cluster, job) <= 2 * kMostUncopiedRecords;
 }
 
 Json kept_view(const Cluster& cluster, const Job& job) {

@@ -16,6 +16,13 @@ Step earliest_source(const Cluster& cluster, const Job& job);
 // and of any that one may ever begin at.
 Step earliest_future_source(const Progress& progress);
 
+// A job's records are not joined before the target has them. So with this many datasets of them
+// that it lacks, a copy is due at once.
+inline constexpr Index kMostUncopiedRecords = 128;
+Index uncopied_records(const Cluster& cluster, const Job& job);
+// False with no target, or if it has fallen so far behind that the datasets would swamp the leader.
+bool joins_wait_for_target(const Cluster& cluster, const Job& job);
+
 // For a job's status. Null if it has no copy that is thought to be sound.
 Json kept_view(const Cluster& cluster, const Job& job);
 

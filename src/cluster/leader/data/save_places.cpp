@@ -1,6 +1,7 @@
 #include "cluster/leader/data/save_places.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/reach.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
 
@@ -10,23 +11,14 @@ namespace {
 using Nodes = std::vector<StorageNode>;
 using Placements = std::vector<Placement>;
 
-bool reaches_all(const Worker& owner, const Placement& placement) {
-  return std::ranges::none_of(placement.holders,
-                              [&](const NodeName& name) { return owner.unreached.contains(name); });
-}
-
-Placements place_on(const Job& job, const Nodes& nodes) {
+Placements place_on(const Cluster& cluster, const Job& job, const Nodes& nodes) {
   std::vector<NodeName> owners;
   Nodes members;
   for (const Worker* member : job.run->members) {
     owners.push_back(member->name());
     members.push_back({member->name(), member->info().rack});
   }
-  Placements placements = place_shards(owners, nodes, members);
-  for (std::size_t rank = 0; rank < owners.size(); ++rank)
-    if (const Worker& owner = *job.run->members[rank]; !reaches_all(owner, placements[rank]))
-      placements[rank] = place_shards({&owners[rank], 1}, within_reach(owner, nodes), members)[0];
-  return placements;
+  return place_within_reach(cluster, owners, nodes, members);
 }
 
 bool is_as_safe(const Cluster& cluster, const Placements& these, const Placements& others) {
@@ -54,7 +46,8 @@ Nodes holders_for(const Cluster& cluster, const Job& job) {
   // Cluster::storage learns of a drain at the next tick.
   for (const StorageNode& node : storage)
     if (std::ranges::count(all, node.name, &StorageNode::name) == 0) all.push_back(node);
-  return is_as_safe(cluster, place_on(job, storage), place_on(job, all)) ? storage : all;
+  return is_as_safe(cluster, place_on(cluster, job, storage), place_on(cluster, job, all)) ? storage
+                                                                                           : all;
 }
 
 // A shard in flight starts again when its placement changes, so change only those that must.
@@ -70,10 +63,10 @@ Placements place_again(const Cluster& cluster, Job& job, const Nodes& nodes) {
   // A fragment can fill a nearly full disk, which has room again once that fragment is called off.
   // So a save does not go back to a holder that it has dropped, unless it would be the weaker
   // without.
-  Placements fresh = place_on(job, nodes);
+  Placements fresh = place_on(cluster, job, nodes);
   Nodes rest = nodes;
   if (std::erase_if(rest, [&](const StorageNode& node) { return dropped.contains(node.name); }) > 0)
-    if (Placements on_rest = place_on(job, rest); is_as_safe(cluster, on_rest, fresh))
+    if (Placements on_rest = place_on(cluster, job, rest); is_as_safe(cluster, on_rest, fresh))
       fresh = std::move(on_rest);
 
   Placements patched = fresh;
@@ -96,7 +89,8 @@ void place_saves(Cluster& cluster, Job& job) {
   const Index changes = cluster.storage_changes + cluster.health_changes;
   if (run.placed_as_of == changes && (!run.patched || in_flight)) return;
   const Nodes nodes = holders_for(cluster, job);
-  Placements placements = in_flight ? place_again(cluster, job, nodes) : place_on(job, nodes);
+  Placements placements =
+      in_flight ? place_again(cluster, job, nodes) : place_on(cluster, job, nodes);
   for (Rank rank; rank.value < std::ssize(job.placements); ++rank) {
     if (placements[rank.value] == job.placements[rank.value]) continue;
     ++job.placement_changes;

@@ -2,6 +2,7 @@
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/fallback.hpp"
+#include "cluster/leader/data/kept_copies.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/kept/tries.hpp"
 #include "cluster/leader/machines/disks.hpp"
@@ -13,7 +14,7 @@ namespace {
 
 constexpr std::size_t kMostCopies = 8;  // at once
 constexpr std::size_t kMostAuthors = 16;
-// A copy that nothing has changed is looked over, and mended, after this many intervals.
+// A place is read back once in this many intervals, and has a new generation at least as often.
 constexpr double kIntervalsBetweenLooks = 24;
 // The workers' disks hold a further save for as long as its copy takes.
 constexpr double kLongestSpreadSeconds = 120;
@@ -35,11 +36,14 @@ bool is_due(const Cluster& cluster, const Job& job) {
     const Dataset* const dataset = find(cluster.datasets, entry.second);
     return dataset != nullptr && !is_unreadable(*dataset);
   });
-  if (generations.empty() || job.keeping.copies.failures > 0 || can_be_mended) return true;
+  // A try that a change of leader cut short has left no count of failures.
+  const bool is_unfinished = job.keeping.copies.failures > 0 || job.progress().kept.begun_step;
+  if (generations.empty() || is_unfinished || can_be_mended) return true;
   const Generation& last = generations.back();
   const double age = cluster.steady_date() - last.began;
   const bool is_outdated = last.save != progress.save || last.edition != kept_edition(*job.durable);
   if (last.began < target.named || (is_outdated && !progress.life.has_workers())) return true;
+  if (is_outdated && uncopied_records(cluster, job) >= kMostUncopiedRecords) return true;
   return age >= target.every * (is_outdated || last.lacks_output ? 1 : kIntervalsBetweenLooks);
 }
 
@@ -52,21 +56,40 @@ bool can_be_copied(Cluster& cluster, const Job& job) {
          cluster.now >= job.keeping.copies.next_at;
 }
 
-std::vector<CopyErrand::Item> hold_items(Cluster& cluster, const DatasetId& save) {
-  std::vector<DatasetId> ids{save};
+// Joined records that are committed, and have yet to replace their parts durably. It may be null.
+Dataset* pending_join(Cluster& cluster, const Job& job) {
+  if (const Join* const join = find(cluster.joins, job.id))
+    return find_committed(cluster, join->id());
+  const std::optional<DatasetId>& written = job.keeping.written_join;
+  Dataset* const adopted = written ? find_committed(cluster, *written) : nullptr;
+  return adopted != nullptr && adopted->next.kept && !adopted->durable->kept ? adopted : nullptr;
+}
+
+bool has_join_to_write(Cluster& cluster, const Job& job) {
+  const Dataset* const joined = pending_join(cluster, job);
+  return joined != nullptr && !is_unreadable(*joined) && job.keeping.written_join != joined->id();
+}
+
+bool is_only_of_a_join(const RunningCopy& copy) { return copy.task().items.front().is_pending; }
+
+CopyErrand::Item hold(Dataset& dataset, bool is_pending = false) {
+  dataset.holds[kHold] = std::numeric_limits<double>::infinity();
+  return {dataset.id(), dataset.id().kind == DatasetKind::save && dataset.durable->kept,
+          is_unreadable(dataset), is_pending};
+}
+
+std::vector<CopyErrand::Item> hold_items(Cluster& cluster, const Job& job, const DatasetId& save) {
+  std::vector<CopyErrand::Item> items{hold(cluster.datasets.at(save))};
   for (const DatasetKind kind : {DatasetKind::save, DatasetKind::records})
-    std::ranges::copy_if(kept_datasets(cluster, save.job, kind), std::back_inserter(ids),
-                         [&](const DatasetId& id) { return id != save && id.step <= save.step; });
-  const Join* const join = find(cluster.joins, save.job);
-  if (join != nullptr && find_committed(cluster, join->id()) != nullptr) ids.push_back(join->id());
-  std::vector<CopyErrand::Item> items;
-  for (const DatasetId& id : ids) {
-    Dataset& dataset = cluster.datasets.at(id);
-    dataset.holds[kHold] = std::numeric_limits<double>::infinity();
-    items.push_back({id, id.kind == DatasetKind::save && dataset.durable->kept,
-                     is_unreadable(dataset), join != nullptr && id == join->id()});
-  }
+    for (const DatasetId& id : kept_datasets(cluster, job.id, kind))
+      if (id != save && id.step <= save.step) items.push_back(hold(cluster.datasets.at(id)));
+  if (Dataset* const joined = pending_join(cluster, job)) items.push_back(hold(*joined, true));
   return items;
+}
+
+double seconds_to_spread(const KeepTarget& target, const Job& job) {
+  return job.keeping.hurries ? 0
+                             : std::min(kSpreadOfInterval * target.every, kLongestSpreadSeconds);
 }
 
 void note_beginning(Cluster& cluster, Job& job, Step step) {
@@ -93,12 +116,11 @@ void begin_copy(Cluster& cluster, Job& job) {
                   .submitted = spec->submitted,
                   .edition = edition_of(*spec),
                   .records = records_to_pack(job),
-                  .items = hold_items(cluster, *progress.save),
+                  .items = hold_items(cluster, job, *progress.save),
                   .record = record,
-                  .author = cluster.author};
+                  .author = cluster.author,
+                  .seconds = seconds_to_spread(target, job)};
   for (const auto& [place, dataset] : job.keeping.unsound) task.unsound.insert(dataset);
-  if (!job.keeping.hurries)
-    task.seconds = std::min(kSpreadOfInterval * target.every, kLongestSpreadSeconds);
   Errand errand{cluster.unique_name(), {record.place, target.place.secrets}, std::move(task)};
   cluster.copying[job.id] = {std::make_shared<const Errand>(std::move(errand)),
                              {.number = record.begun,
@@ -108,6 +130,21 @@ void begin_copy(Cluster& cluster, Job& job) {
                               .edition = kept_edition(*job.durable),
                               .saved_date = progress.saved_date,
                               .began = cluster.steady_date()},
+                             cluster.now};
+}
+
+// It makes no generation. The next one lists the files, and until then the last has the parts.
+void begin_copy_of_join(Cluster& cluster, Job& job) {
+  const KeepTarget& target = *cluster.ledger.keep;
+  const KeptRecord& record = job.progress().kept;
+  Dataset& joined = *pending_join(cluster, job);
+  Errand errand{
+      cluster.unique_name(),
+      {record.place, target.place.secrets},
+      CopyErrand{
+          .job = job.id, .items = {hold(joined, true)}, .seconds = seconds_to_spread(target, job)}};
+  cluster.copying[job.id] = {std::make_shared<const Errand>(std::move(errand)),
+                             {.number = record.begun, .save = joined.id()},
                              cluster.now};
 }
 
@@ -126,7 +163,8 @@ bool lacks_room_to_save(Cluster& cluster, const Job& job) {
 void give_way_to_saves(Cluster& cluster) {
   std::vector<Job*> pinning;
   for (const auto& [id, copy] : cluster.copying)
-    if (Job& job = cluster.jobs.at(id); job.progress().save != copy.generation.save)
+    if (Job& job = cluster.jobs.at(id);
+        !is_only_of_a_join(copy) && job.progress().save != copy.generation.save)
       pinning.push_back(&job);
   if (pinning.empty() || std::ranges::none_of(cluster.jobs, [&](const auto& entry) {
         const Job& job = entry.second;
@@ -157,16 +195,34 @@ void add_generation(std::vector<Generation>& generations, Generation made) {
   });
 }
 
-void commit(Cluster& cluster, Job& job, Generation made, const Json& report) {
+bool mends(const CopyErrand& task, const DatasetId& id) {
+  const auto item = std::ranges::find(task.items, id, &CopyErrand::Item::dataset);
+  return task.unsound.contains(id) && item != task.items.end() && !item->is_unreadable;
+}
+
+bool is_scrub_due(const KeepTarget& target, const KeptRecord& record, const Generation& made) {
+  const auto round_of = [&](const Generation& each) {
+    return std::floor(each.began / (target.every * kIntervalsBetweenLooks));
+  };
+  return !record.generations.empty() && record.generations.back().place == made.place &&
+         round_of(record.generations.back()) != round_of(made);
+}
+
+void commit(Cluster& cluster, Job& job, const RunningCopy& copy, const Json& report) {
   KeptRecord& record = job.progress().kept;
+  Generation made = copy.generation;
   made.index = report.at("index");
   made.lacks_output = report.value("lacks_output", false);
   made.date = cluster.date;
   const auto damaged = report.value("damaged", std::map<std::string, std::string>());
   for (const auto& [index, what] : damaged)
     tell(cluster, job, "save", "its kept copy was damaged, and has been replaced: " + what);
+  if (const std::string what = report.value("mended", ""); !what.empty())
+    tell(cluster, job, "save", "its kept copy was damaged, and has been mended: " + what);
   std::erase_if(record.generations, [&](const Generation& each) {
-    return damaged.contains(each.index) || job.keeping.unsound.contains({each.place, each.save});
+    const bool is_mended = each.place == made.place && mends(copy.task(), each.save);
+    return damaged.contains(each.index) ||
+           (job.keeping.unsound.contains({each.place, each.save}) && !is_mended);
   });
   if (record.generations.empty() || record.generations.back().place != made.place ||
       job.keeping.copies.failures > 0)
@@ -179,13 +235,13 @@ void commit(Cluster& cluster, Job& job, Generation made, const Json& report) {
   job.keeping.hurries = false;
 }
 
-void forget_mended(Keeping& keeping, const CopyErrand& task) {
-  std::set<DatasetId> unwritten;
-  for (const CopyErrand::Item& item : task.items)
-    if (item.is_unreadable) unwritten.insert(item.dataset);
-  std::erase_if(keeping.unsound,
-                [&](const auto& each) { return !unwritten.contains(each.second); });
-  keeping.damage.clear();
+// What was found while the copy was under way is left for the next.
+void forget_mended(Keeping& keeping, const RunningCopy& copy) {
+  std::set<DatasetId> mended = copy.task().unsound;
+  for (const CopyErrand::Item& item : copy.task().items)
+    if (item.is_unreadable) mended.erase(item.dataset);
+  std::erase_if(keeping.unsound, [&](const auto& each) { return mended.contains(each.second); });
+  if (keeping.damage_at <= copy.began) keeping.damage.clear();
 }
 
 }  // namespace
@@ -202,12 +258,18 @@ void tend_copying(Cluster& cluster) {
 
   std::vector<Job*> due;
   for (auto& [id, job] : cluster.jobs)
-    if (can_be_copied(cluster, job) && is_due(cluster, job)) due.push_back(&job);
+    if (can_be_copied(cluster, job) && (is_due(cluster, job) || has_join_to_write(cluster, job)))
+      due.push_back(&job);
   std::ranges::stable_sort(due, {}, [](const Job* job) {
     return std::pair(job->keeping.copies.next_at, !job->life().has_workers());
   });
-  for (Job* const job : due)
-    if (cluster.copying.size() < kMostCopies) begin_copy(cluster, *job);
+  for (Job* const job : due) {
+    if (cluster.copying.size() >= kMostCopies) return;
+    if (is_due(cluster, *job))
+      begin_copy(cluster, *job);
+    else
+      begin_copy_of_join(cluster, *job);
+  }
 }
 
 void end_copy(Cluster& cluster, const JobId& job) {
@@ -216,7 +278,7 @@ void end_copy(Cluster& cluster, const JobId& job) {
     if (Dataset* const dataset = find(cluster.datasets, item.dataset)) dataset->holds.erase(kHold);
 }
 
-std::vector<std::string> take_copy_report(Cluster& cluster, Job& job, const Json& report) {
+Json take_copy_report(Cluster& cluster, Job& job, const Json& report) {
   const RunningCopy copy = cluster.copying.at(job.id);
   end_copy(cluster, job.id);
   KeptRecord& record = job.progress().kept;
@@ -228,17 +290,19 @@ std::vector<std::string> take_copy_report(Cluster& cluster, Job& job, const Json
   }
   if (report.contains("error")) {
     note_failure(cluster, job, job.keeping.copies, report.at("error"));
-    return {};
+    return Json::object();
   }
-  commit(cluster, job, copy.generation, report);
   if (const CopyErrand::Item& last = copy.task().items.back();
       last.is_pending && !last.is_unreadable)
     job.keeping.written_join = last.dataset;
-  if (job.keeping.damage_at <= copy.began) forget_mended(job.keeping, copy.task());
+  if (is_only_of_a_join(copy)) return Json::object();
+  const bool scrubs = is_scrub_due(*cluster.ledger.keep, record, copy.generation);
+  commit(cluster, job, copy, report);
+  forget_mended(job.keeping, copy);
   std::vector<std::string> staying;
   for (const Generation& each : record.generations)
     if (each.place == record.place) staying.push_back(each.index);
-  return staying;
+  return {{"staying", staying}, {"scrubs", scrubs}};
 }
 
 }  // namespace millrace::leader

@@ -11,7 +11,7 @@ void tend_copying(Cluster& cluster);
 // Lets go of the datasets that the job's copy holds.
 void end_copy(Cluster& cluster, const JobId& job);
 
-// Ends it. Returns the names of the indexes that are to stay in its place.
-std::vector<std::string> take_copy_report(Cluster& cluster, Job& job, const Json& report);
+// Ends it, and returns the answer to keep_report.
+Json take_copy_report(Cluster& cluster, Job& job, const Json& report);
 
 }  // namespace millrace::leader

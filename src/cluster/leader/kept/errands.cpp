@@ -3,6 +3,7 @@
 #include "cluster/leader/data/kept_copies.hpp"
 #include "cluster/leader/kept/copying.hpp"
 #include "cluster/leader/kept/fetching.hpp"
+#include "cluster/leader/kept/tries.hpp"
 #include "cluster/leader/requests/once.hpp"
 #include "cluster/leader/requests/views.hpp"
 #include "cluster/leader/state/fields.hpp"
@@ -45,6 +46,18 @@ void set_target(Cluster& cluster, const Request& request) {
   cluster.touch(Singleton::ledger);
 }
 
+// Files leave a place only after their dataset is no longer kept there.
+Json take_scrub(Cluster& cluster, const Json& body) {
+  const DatasetId id = body.at("dataset");
+  Job* const job = find(cluster.jobs, id.job);
+  const Generation* const generation =
+      job != nullptr && !job->deleted ? generation_with(cluster, *job, id) : nullptr;
+  const bool is_kept = generation != nullptr && body.at("place") == generation->place;
+  if (is_kept && body.contains("damage"))
+    note_damage(cluster, *job, generation->place, id, body.at("damage"));
+  return {{"is_kept", is_kept}};
+}
+
 // The key of the errand that the request names, if it is one of these.
 template <class Key, class Running>
 std::optional<Key> key_of(const std::map<Key, Running>& errands, const Request& request) {
@@ -63,12 +76,14 @@ Json take_kept_request(Cluster& cluster, const Request& request) {
                    [&] { set_target(cluster, request); });
     return keeping_view(cluster);
   }
+  if (request.action == "keep_scrub") return take_scrub(cluster, request.body);
   const std::optional<JobId> copied = key_of(cluster.copying, request);
   const std::optional<DatasetId> fetched = key_of(cluster.fetching, request);
   Job* const job = find(cluster.jobs, fetched ? fetched->job : copied.value_or(""));
   if (job == nullptr || job->deleted) throw Rejection(404, "that errand has been given up");
-  if (copied) return {{"staying", take_copy_report(cluster, *job, request.body)}};
+  if (copied) return take_copy_report(cluster, *job, request.body);
   if (request.action == "keep_open") return open_fetch(cluster, *fetched, request.body);
+  if (request.action != "keep_report") return take_slabs_request(cluster, *fetched, request);
   take_fetch_report(cluster, *fetched, request.body);
   return Json::object();
 }

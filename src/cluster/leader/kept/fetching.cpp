@@ -5,6 +5,7 @@
 #include "cluster/leader/data/kept_copies.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/kept/tries.hpp"
+#include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/requests/uploads.hpp"
 #include "cluster/leader/state/fields.hpp"
 #include "saving/copy.hpp"
@@ -94,6 +95,12 @@ void open_upload(Cluster& cluster, RunningFetch& fetch, Manifest plan) {
       .user = kNoUser, .plan = std::move(plan), .touched_at = cluster.now, .is_leaders_own = true};
 }
 
+const Upload& upload_of(const Cluster& cluster, const DatasetId& fetched) {
+  const Upload* const upload = find(cluster.uploads, cluster.fetching.at(fetched).upload);
+  if (upload == nullptr) throw Rejection(404, fetched.text() + " is no longer needed");
+  return *upload;
+}
+
 }  // namespace
 
 void tend_fetching(Cluster& cluster) {
@@ -143,17 +150,30 @@ Json fetch_to_unpack(Cluster& cluster, const Request& request) {
 Json open_fetch(Cluster& cluster, const DatasetId& id, const Json& body) {
   RunningFetch& fetch = cluster.fetching.at(id);
   if (fetch.upload.empty()) open_upload(cluster, fetch, plan_of_repair(cluster, id, body));
-  const Upload* const upload = find(cluster.uploads, fetch.upload);
-  if (upload == nullptr) throw Rejection(404, id.text() + " is no longer needed");
+  const Manifest& plan = upload_of(cluster, id).plan;
   const DatasetId& source = std::get<FetchErrand>(fetch.errand->task).source;
-  const Dataset* const dataset = find(cluster.datasets, upload->plan.id);
+  const Dataset* const dataset = find(cluster.datasets, plan.id);
   std::vector<std::pair<Rank, Copy>> sources;
-  for (auto kept = fetch.shards.begin(); const ShardRecord& shard : upload->plan.shards) {
+  for (auto kept = fetch.shards.begin(); const ShardRecord& shard : plan.shards) {
     if (!has_slab(cluster, dataset, shard.rank))
       sources.emplace_back(shard.rank, Copy{{source, kept->first}, shard.bytes, kept->second});
     ++kept;
   }
-  return {{"upload", fetch.upload}, {"user", upload->user}, {"sources", sources}};
+  return {{"sources", sources}};
+}
+
+Json take_slabs_request(Cluster& cluster, const DatasetId& id, const Request& request) {
+  const std::string& name = cluster.fetching.at(id).upload;
+  const auto of_upload = [&](const Json& body) {
+    return Request{.user = upload_of(cluster, id).user, .target = name, .body = body};
+  };
+  if (request.action == "keep_failed") return take_failed_slab(cluster, of_upload(request.body));
+  if (request.action == "keep_place") {
+    update_storage(cluster);
+    return place_slabs(cluster, of_upload(request.body));
+  }
+  for (const Json& slab : request.body.at("slabs")) take_slab(cluster, of_upload(slab));
+  return Json::object();
 }
 
 void take_fetch_report(Cluster& cluster, const DatasetId& id, const Json& report) {
@@ -166,10 +186,7 @@ void take_fetch_report(Cluster& cluster, const DatasetId& id, const Json& report
   Keeping& keeping = job.keeping;
   if (report.value("is_damage", false)) {
     keeping.fetches = {};
-    keeping.unsound.emplace(place, id);
-    keeping.damage = fmt::format("in {}, {}", place, error);
-    keeping.damage_at = cluster.now;
-    tell(cluster, job, "save", "its kept copy is damaged: " + keeping.damage);
+    note_damage(cluster, job, place, id, error);
   } else if (!error.empty()) {
     note_failure(cluster, job, keeping.fetches, error);
   } else if (const Upload* const upload = find(cluster.uploads, fetch.upload)) {

@@ -14,8 +14,9 @@ void tend_fetching(Cluster& cluster);
 // is one of its uploads. If shards are missing even then, `error` says why.
 Json fetch_to_unpack(Cluster& cluster, const Request& request);
 
-// These take a key of Cluster::fetching. The first gives the upload, its user, and what to read.
+// These take a key of Cluster::fetching. The first gives what to read.
 Json open_fetch(Cluster& cluster, const DatasetId& id, const Json& body);
+Json take_slabs_request(Cluster& cluster, const DatasetId& id, const Request& request);
 void take_fetch_report(Cluster& cluster, const DatasetId& id, const Json& report);
 void end_fetch(Cluster& cluster, const DatasetId& id);
 

@@ -1,4 +1,4 @@
-// When to try a target again.
+// What the leader notes when a target fails it.
 #pragma once
 
 #include <algorithm>
@@ -16,6 +16,14 @@ inline void note_failure(Cluster& cluster, Job& job, Keeping::Tries& tries, std:
   tries.trouble = std::move(trouble);
   tries.next_at = cluster.now + std::min({std::exp2(static_cast<double>(tries.failures++)),
                                           kLongestWaitSeconds, cluster.ledger.keep->every});
+}
+
+inline void note_damage(Cluster& cluster, Job& job, const std::string& place, const DatasetId& id,
+                        const std::string& what) {
+  job.keeping.unsound.emplace(place, id);
+  job.keeping.damage_at = cluster.now;
+  job.keeping.damage = fmt::format("in {}, {}", place, what);
+  tell(cluster, job, "save", "its kept copy is damaged: " + job.keeping.damage);
 }
 
 }  // namespace millrace::leader

@@ -133,6 +133,22 @@ std::set<Index> missing_parts(Cluster& cluster, const Job& job, const Request& r
   return missing;
 }
 
+// A client leaves out output that proves to be damaged, perhaps after some of its shards have
+// arrived. Returns whether those are durably gone.
+bool drop_unlisted(Cluster& cluster, const Job& job, const Request& request) {
+  std::set<DatasetId> unlisted;
+  for (const auto& [id, dataset] : cluster.datasets)
+    if (id.job == job.id && (dataset.next.kept || (dataset.durable && dataset.durable->kept)))
+      unlisted.insert(id);
+  for (const Json& listed : request.body.at("datasets"))
+    unlisted.erase(id_in(job, listed.at("id")));
+  for (const DatasetId& id : unlisted) {
+    close_upload(cluster, id.text());
+    stop_keeping(cluster, id);
+  }
+  return unlisted.empty();
+}
+
 // For a job that misses no part. Returns false if some have yet to be durable.
 bool finish(Cluster& cluster, Job& job, const Request& request) {
   JobRecord record = record_in_pack(cluster, request);
@@ -157,6 +173,7 @@ bool finish(Cluster& cluster, Job& job, const Request& request) {
   } else if (!datasets.empty()) {
     spec.start = datasets[0].first->next.manifest.id;
   }
+  if (!drop_unlisted(cluster, job, request)) return false;
   spec.request_id = job.spec().request_id;
   spec.request_terms = job.spec().request_terms;
   record.spec = std::make_shared<const JobSpec>(std::move(spec));

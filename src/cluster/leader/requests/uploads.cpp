@@ -2,6 +2,7 @@
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/incoming.hpp"
+#include "cluster/leader/data/reach.hpp"
 #include "cluster/leader/jobs/losses.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "grid/start_grid.hpp"
@@ -160,6 +161,32 @@ const Worker& choose_owner(const Cluster& cluster, Rank slab) {
   return *best;
 }
 
+Json place_each(Cluster& cluster, Upload& upload, const Json& slabs) {
+  std::vector<ShardRecord> records;
+  std::vector<NodeName> owners;
+  for (const Json& asked : slabs) {
+    const Rank slab = asked.at("slab");
+    records.push_back(planned_slab(upload, slab));
+    if (const auto sum = field<std::uint64_t>(asked, "checksum"))
+      fix_contents(cluster, upload, slab, *sum);
+    require_storage(cluster);
+    owners.push_back(choose_owner(cluster, slab + field<Index>(asked, "tries").value_or(0)).name());
+  }
+  Json places = Json::array();
+  auto record = records.begin();
+  for (Placement& placement : place_within_reach(cluster, owners, cluster.storage)) {
+    record->placement = std::move(placement);
+    Directory directory;
+    add_addresses(cluster, record->placement, directory);
+    places.push_back({{"shard", ShardId{upload.plan.id, record->rank}},
+                      {"record", *record},
+                      {"directory", directory},
+                      {"boots", boots_of(cluster, record->placement)}});
+    ++record;
+  }
+  return places;
+}
+
 // The solvers look for each scalar under the case's own name, as clients upload it.
 void require_same_capitals(const Manifest& start, const Case& settings) {
   std::vector<std::string> arrays;
@@ -253,21 +280,11 @@ Json open_packed_dataset(Cluster& cluster, const std::string& user, Manifest pla
 }
 
 Json place_slab(Cluster& cluster, const Request& request) {
-  Upload& upload = find_upload(cluster, request);
-  const Rank slab = request.body.at("slab");
-  ShardRecord record = planned_slab(upload, slab);
-  if (const auto sum = field<std::uint64_t>(request.body, "checksum"))
-    fix_contents(cluster, upload, slab, *sum);
-  require_storage(cluster);
-  const Worker& owner =
-      choose_owner(cluster, slab + field<Index>(request.body, "tries").value_or(0));
-  record.placement = place_shards({&owner.name(), 1}, within_reach(owner, cluster.storage)).front();
-  Directory directory;
-  add_addresses(cluster, record.placement, directory);
-  return {{"shard", ShardId{upload.plan.id, slab}},
-          {"record", record},
-          {"directory", directory},
-          {"boots", boots_of(cluster, record.placement)}};
+  return place_each(cluster, find_upload(cluster, request), Json::array({request.body})).front();
+}
+
+Json place_slabs(Cluster& cluster, const Request& request) {
+  return place_each(cluster, find_upload(cluster, request), request.body.at("slabs"));
 }
 
 Json take_slab(Cluster& cluster, const Request& request) {

@@ -20,6 +20,8 @@ Json open_packed_dataset(Cluster& cluster, const std::string& user, Manifest pla
 // With a `checksum`, the slab can have no other contents from then on. With `tries`, it goes
 // that many workers further on.
 Json place_slab(Cluster& cluster, const Request& request);
+// The same for each of the body's `slabs`, for little more than the cost of one.
+Json place_slabs(Cluster& cluster, const Request& request);
 // The last slab commits the dataset.
 Json take_slab(Cluster& cluster, const Request& request);
 // So that the next try goes to other workers.
