@@ -58,6 +58,7 @@ class Life:
         with self.measured("join"):
             cluster.start(*self.groups)
             self.wait_for_all()
+        time.sleep(15)  # after which those that found their relays too busy have tried again
         with self.measured("start") as figures:
             self.job = cluster.ask("/v1/jobs", {"case": case_for(ranks)})["job"]
             self.wait_for_attempt(1, figures)

@@ -134,8 +134,8 @@ class SimulatedCluster:
         """By the leader, on each worker's link."""
         sockets = subprocess.check_output(
             ["ss", "-tinH", f"( sport = :{API_PORTS[self.leader] + 1} )"], text=True)
-        return {peer: int(sent)
-                for peer, sent in re.findall(r"(\S+) *\n[^\n]*?bytes_sent:(\d+)", sockets)}
+        return {" ".join(ends.split()): int(sent)
+                for ends, sent in re.findall(r"(\S+ +\S+) *\n[^\n]*?bytes_sent:(\d+)", sockets)}
 
     def terms(self) -> int:
         return sum((self.root / f"{name}.log").read_text().count("leading in term")

@@ -47,20 +47,8 @@ Command delete_job() {
       });
 }
 
-// An earlier release's leader does not count them. The steps up to a break have been given up.
-bool has_saved_every_step(const Json& status) {
-  if (status.contains("unsaved_steps")) return status.at("unsaved_steps") == 0;
-  const Step step = status.at("step");
-  const std::vector<Break> breaks = breaks_in(status);
-  return step == status.at("saved_step").get<Step>() ||
-         (!breaks.empty() && breaks.back().step == step);
-}
-
-// An earlier release's leader, as at the start of an upgrade, tells only by the state.
-bool is_pausing(const Json& status) {
-  return status.value("pausing",
-                      status.at("state") == "running" || status.at("state") == "recovering");
-}
+bool has_saved_every_step(const Json& status) { return status.at("unsaved_steps") == 0; }
+bool is_pausing(const Json& status) { return status.at("pausing"); }
 
 // It waits, so that an export or a `cluster down` that follows finds the save.
 Command pause(const Options& options) {

@@ -75,9 +75,6 @@ ProtectResult Machines::protect(Machine& owner, const ProtectTask& task) {
     result.error = fmt::format("cannot store on {}{}", node, why);
     result.culprit = node;
   };
-  if (!owner.info.gives_verdicts &&
-      owner.info.name != task.source.value_or(task.record.placement).owner)
-    return {task.dataset, task.record, "it cannot read that manifest", owner.info.name};
   if (owner.hung_until > now_) return fail_on(owner.info.name, ": its disk hangs"), result;
   Index joined = 0;
   for (const JoinSource& part : task.parts)

@@ -37,7 +37,7 @@ void Machines::launch(Machine& machine, const Duty& duty) {
   Solver& solver = machine.solvers.emplace_back(
       Solver{&machine, team, {.id = duty.id, .rank = assignment.rank}, duty, now_});
   team->ranks[assignment.rank.value] = &solver;
-  if (machine.info.rebuilds) solver.lost_shards = assignment.lost_shards;
+  solver.lost_shards = assignment.lost_shards;
   machine.has_news = true;
 
   if (machine.crashes_solvers) set_phase(solver, SolverPhase::crashed, "signal 11");

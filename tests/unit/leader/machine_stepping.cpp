@@ -105,8 +105,7 @@ bool Machines::is_ready(Team& team, double seconds) {
 
 bool Machines::has_converged(const Team& team) const {
   return team.assignment->settings.time.until_converged && team.field.step == converges_at &&
-         (team.field.step >= team.assignment->shown ||
-          team.ranks[0]->machine->info.assignment_version < kAssignmentVersion);
+         team.field.step >= team.assignment->shown;
 }
 
 bool Machines::is_at_end(const Team& team) const {
@@ -120,8 +119,7 @@ void Machines::save(Team& team, bool last) {
   const Step step = team.field.step, after = std::exchange(team.last_save, step);
   const ByteView field = bytes_of(std::span(&team.field, 1));
   SaveNotice notice{.step = step, .last = last, .finished = is_at_end(team)};
-  notice.converged =
-      has_converged(team) && team.ranks[0]->machine->info.assignment_version == kAssignmentVersion;
+  notice.converged = has_converged(team);
   notice.header = {{assignment.settings.grid, step, team.field.time},
                    {{"field", {field.begin(), field.end()}}}};
   if (!rounds_times) notice.header.scalars["observers"] = encode(Json::object());

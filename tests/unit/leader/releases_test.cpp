@@ -10,13 +10,12 @@ using testing::HasSubstr;
 
 // Two workers of this release, and three of an earlier one.
 struct Releases : testing::Test {
-  void make_old(bool moves_ranks) {
+  void make_old() {
     for (Index i = 2; i < 5; ++i) {
       Machine& machine = world.machine(i);
       world.crash(machine);
       machine.info.build = "old";
       machine.info.assignment_version = 2;
-      machine.info.moves_ranks = moves_ranks;
       world.machines.start(machine);
     }
     world.run_for(60);
@@ -26,7 +25,7 @@ struct Releases : testing::Test {
 };
 
 TEST_F(Releases, AWorkerOfTheRarerBuildStillSaysWhatElseIsWrongWithIt) {
-  make_old(true);
+  make_old();
   world.machine(0).full_until = world.now + 100;
   world.run_for(20);
   const std::string note = world.leader().workers()[0].at("note");
@@ -35,7 +34,7 @@ TEST_F(Releases, AWorkerOfTheRarerBuildStillSaysWhatElseIsWrongWithIt) {
 }
 
 TEST_F(Releases, AJobThatOldWorkersCanReadRunsAndRestartsOnThem) {
-  make_old(true);
+  make_old();
   const JobId job = world.submit(small_case(3, 1'000'000));
   world.run_until([&] { return world.seen[job].saved_step > 0; }, 60);
   world.crash(world.machine(3));
@@ -46,7 +45,7 @@ TEST_F(Releases, AJobThatOldWorkersCanReadRunsAndRestartsOnThem) {
 }
 
 TEST_F(Releases, ACaseOfALaterVersionGoesToTheFewerWorkersThatReadIt) {
-  make_old(false);
+  make_old();
   Case mixed = small_case(2, 20);
   mixed.solver.precision = Precision::mixed;
   const JobId job = world.submit(mixed);
@@ -55,7 +54,7 @@ TEST_F(Releases, ACaseOfALaterVersionGoesToTheFewerWorkersThatReadIt) {
 }
 
 TEST_F(Releases, ASaveOfNewWorkersWaitsForNewWorkersAndSaysSo) {
-  make_old(true);
+  make_old();
   for (Index i = 2; i < 5; ++i) world.ask("drain", world.machine(i).info.name);
   Case settings = small_case(2, 1'000'000);
   settings.resources.min_workers = 2;
@@ -93,19 +92,6 @@ TEST_F(Releases, ASaveKeepsItsReleaseThoughItsWorkersGoBackToAnEarlierOne) {
     slow.run_for(60);
     EXPECT_NE(slow.status(job)["build"], "old") << ticks;
   }
-}
-
-TEST_F(Releases, ABranchIsNotGivenToWorkersThatKnowNoConversion) {
-  make_old(false);
-  const JobId parent = world.submit(small_case(3, 20));
-  world.run_until(parent, "finished", 60);
-  ASSERT_EQ(world.status(parent)["build"], "old");
-  Case child = small_case(2, 20);
-  child.initial.kind = StartKind::job;
-  child.initial.job = parent;
-  const JobId job = world.submit(child);
-  world.run_until(job, "finished", 60);
-  EXPECT_NE(world.status(job)["build"], "old");
 }
 
 // Earlier leaders take only version 2.

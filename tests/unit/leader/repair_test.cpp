@@ -156,15 +156,6 @@ TEST(Repair, ASmallClusterGoesOnRebuildingAndCheckingAfterALoss) {
   EXPECT_EQ(run.protection().workers, 2);
 }
 
-TEST(Repair, WorkersOfAnEarlierReleaseDoNotHoldItUp) {
-  Finished run(40);
-  run.destroy(run.owner());
-  for (Index number = 1; number < 39; ++number)
-    run.world.machine(number).info.gives_verdicts = false;
-  run.world.run_for(15);
-  EXPECT_EQ(run.protection().workers, 3);
-}
-
 TEST(Repair, TheOnlyCopyOutsideARackIsKeptThoughItsDiskIsFull) {
   Finished run(8, 2, "aaaaaaab");
   run.world.machine(7).full_until = kForEver;

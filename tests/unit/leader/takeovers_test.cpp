@@ -137,15 +137,6 @@ TEST(Takeovers, ASpareThatFailsBeforeItIsReadyCostsNothing) {
   EXPECT_EQ(run.status()["attempt"], 1);
 }
 
-TEST(Takeovers, WorkersOfAnOlderBuildAreReplacedByWayOfAStop) {
-  Timed run(8, 1);
-  for (auto& [name, machine] : run.world.machines.all) machine.info.moves_ranks = false;
-  run.world.run_for(2);
-  run.world.ask("drain", "w0002");
-  run.world.run_until([&] { return run.status()["attempt"] == 2; }, 10);
-  EXPECT_EQ(run.status()["nodes"][2], "w0008");
-}
-
 TEST(Takeovers, SurvivorsOfACrashKeepTheirSolversOnlyWhileTheJobIsAboutToStartAgain) {
   Timed run(8, 0);
   run.world.crash(run.world.machine(2));

@@ -64,15 +64,6 @@ TEST_F(WeakSaves, AnotherBuildThatGivesTheSameBitsServesARebuild) {
   EXPECT_EQ(results(), before);
 }
 
-TEST_F(WeakSaves, WorkersThatCannotRebuildAreGivenNoRebuild) {
-  finish_alone(with_output(200));
-  for (auto& [name, machine] : world_.machines.all) machine.info.rebuilds = false;
-  swap_own_disk_for_others();
-  world_.run_for(200);
-  EXPECT_EQ(rebuild_attempts(), 0);
-  expect_offer_of_branch(20);
-}
-
 TEST_F(WeakSaves, ATrialGetsPastSnapshotsThatWereNeverCommittedAndIsRepeatedToKeepThem) {
   world_.machines.spread = 1e-12;
   world_.machines.saves_each_snapshot = true;
@@ -157,25 +148,6 @@ TEST_P(ShownOnTwoOfFour, TheShownLayoutIsTriedOnceItGetsRoomAndTheTwoDoNotAltern
   ASSERT_EQ(history.size(), 4);
   EXPECT_EQ(history[2]["layout_id"], shown);
   EXPECT_EQ(status()["state"], "paused");
-}
-
-TEST_F(WeakSaves, SolversOfAnEarlierReleaseEndNoTrialWhereTheJobWouldHaveConverged) {
-  world_.machines.spread = 1e-12;
-  world_.machines.converges_at = Step(10);
-  Case settings = small_case(1, 100, 1000);
-  job_ = world_.submit(settings);
-  world_.run_until([&] { return world_.seen[job_].step >= 30; }, 100);
-  stop_others(0);
-  world_.run_for(15);
-  settings.time.until_converged = 0.01;
-  ASSERT_EQ(world_.ask("amend", job_, {{"settings", settings}}).status, 200);
-  for (auto& [name, machine] : world_.machines.all) {
-    machine.info.build = "old";
-    machine.info.assignment_version = 2;
-  }
-  start_others(0);
-  world_.run_until(job_, "finished", 200);
-  EXPECT_EQ(saved(), 100);
 }
 
 }  // namespace

@@ -102,7 +102,6 @@ bool Repairer::update_nodes() {
   std::vector<StorageNode> staying;
   sites_.clear();
   targets_.clear();
-  has_old_workers_ = false;
   for (const auto& [name, worker] : cluster_.workers) {
     const StorageNode node{name, worker.info().rack};
     const auto [rack, is_new] = racks_.try_emplace(name, node.rack);
@@ -115,7 +114,6 @@ bool Repairer::update_nodes() {
     if (!worker.record.down) up_.push_back(node);
     if (worker.record.down && lost_at <= cluster_.now) continue;
     if (worker.record.down) nodes_due_ = std::min(nodes_due_, lost_at);
-    has_old_workers_ = has_old_workers_ || !worker.info().gives_verdicts;
     if (!worker.record.drained) staying.push_back(node);
     sites_[name] = {node.rack, worker.record.drained, worker.is_doomed()};
   }
@@ -239,16 +237,9 @@ bool Repairer::rebuild(Dataset& dataset, const ShardRecord& shard, const Holding
   };
   const Protection goal{
       settled_at_ > cluster_.now ? depth_of(shard.placement) : kParityFragments + 1, best_.rack};
-  const auto plan_with = [&](const auto& owners) {
-    work_left_ -= kWorkOfAPlan + std::ssize(sites_);
-    return plan_rebuilding(holdings, {sites_, targets_, owners, can_send, goal}, shard.rank.value);
-  };
-  // A worker of an earlier release may not read the manifest, and fails at the first empty place.
-  std::optional<Placement> plan = plan_with([&](const NodeName& name) {
-    return can_own(name) &&
-           (name == shard.placement.owner || cluster_.workers.at(name).info().gives_verdicts);
-  });
-  if (!plan && has_old_workers_) plan = plan_with(can_own);
+  work_left_ -= kWorkOfAPlan + std::ssize(sites_);
+  const std::optional<Placement> plan =
+      plan_rebuilding(holdings, {sites_, targets_, can_own, can_send, goal}, shard.rank.value);
   if (!plan) return false;
 
   // One that has only just gone, or that a new leader has yet to hear, is soon back or lost.
@@ -297,7 +288,6 @@ bool Repairer::check(Dataset& dataset, const ShardRecord& shard, const Placement
       const Worker* const runner = find(cluster_.workers, candidate);
       return runner != nullptr && runner->up() && !avoided.contains(candidate) &&
              !is_silent(cluster_, *runner) && may_call(cluster_, *runner, node) &&
-             (runner->info().gives_verdicts || candidate == placement.owner) &&
              (!runner->record.drained || copy_on(placement, candidate));
     };
     NodeName chosen = can_run(placement.owner) ? placement.owner : NodeName();

@@ -34,7 +34,6 @@ class Repairer {
   double nodes_due_ = 0;
   double settled_at_ = kLongAgo;  // until then, more new workers may be on their way
   Index work_left_ = 0;
-  bool has_old_workers_ = false;
   std::map<NodeName, std::string> racks_;  // of every worker that it has known
   std::vector<NodeName> away_;             // down or drained
   std::vector<StorageNode> up_;

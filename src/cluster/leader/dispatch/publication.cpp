@@ -37,10 +37,6 @@ Case settings_of(const Job& job) {
     time.steps = attempt.replay_to;
     time.end_time.reset();
   }
-  if (!attempt.until) return settings;
-  time.steps = attempt.until;
-  time.end_time.reset();
-  time.until_converged.reset();
   return settings;
 }
 

@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "analysis/statistics/summary.hpp"
-#include "cluster/leader/crews/releases.hpp"
 #include "cluster/leader/crews/shown_steps.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/save_places.hpp"
@@ -137,10 +136,8 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed,
   attempt.shown_by =
       author != before && has_unsaved_steps(job) ? std::optional(before) : std::nullopt;
   if (!has_unsaved_steps(job)) attempt.shown_with.reset();
-  attempt.until = attempt.shown_by && may_end_trial_early(job, *crew.workers.front())
-                      ? std::optional(job.log.end())
-                      : std::nullopt;
-  const bool only_catches_up = crew.only_catches_up || attempt.until || attempt.shown_with;
+  attempt.until.reset();
+  const bool only_catches_up = crew.only_catches_up || attempt.shown_with;
   if (job.move && crew.layout != attempt.layout)
     progress.shrank_at = {progress.shrank_at[1], cluster.steady_date()};
   if (attempt.layout != crew.layout) progress.save_timings.clear();

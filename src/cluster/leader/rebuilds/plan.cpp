@@ -47,7 +47,7 @@ class Planner {
     for (const auto& [name, worker] : cluster.workers) {
       if (!worker.is_healthy()) continue;
       ++healthy_;
-      if (worker.info().rebuilds) ++able_[worker.arithmetic()];
+      ++able_[worker.arithmetic()];
     }
   }
 
@@ -102,9 +102,8 @@ class Planner {
       obstacle_ = fmt::format(
           "every try has failed or given other bits; `millrace resume {}` tries again", job_.id);
     else
-      obstacle_ = fmt::format(
-          "that takes {} worker{} with the arithmetic of build {}, and none of 0.3.0 or earlier",
-          fewest, fewest == 1 ? "" : "s", own.build);
+      obstacle_ = fmt::format("that takes {} worker{} with the arithmetic of build {}", fewest,
+                              fewest == 1 ? "" : "s", own.build);
     return std::nullopt;
   }
 

@@ -1,6 +1,5 @@
 #include "cluster/leader/runs/saves.hpp"
 
-#include "cluster/leader/crews/releases.hpp"
 #include "cluster/leader/crews/shown_steps.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/fallback.hpp"
@@ -90,7 +89,7 @@ DatasetRecord record_of(const Cluster& cluster, const Job& job, const PendingSav
   DatasetRecord record{.manifest = {{job.id, job.progress().attempt, notice.step, kind},
                                     is_save ? notice.header : *notice.records},
                        .kept = !is_save || notice.snapshot,
-                       .release = release_of(job.run->members.front()->info())};
+                       .release = job.run->members.front()->info().assignment_version};
   if (!is_save) record.follows = job.progress().saved();
   for (const auto& [rank, shard] : is_save ? save.shards : save.records)
     record.manifest.shards.push_back(shard);
@@ -126,11 +125,9 @@ void commit(Cluster& cluster, Job& job, Step step) {
   const Row& row = job.log.at(step);
   advance_save(cluster, job, job.new_datasets.front(), row);
   adopt_join(cluster, job);
-  // A solver takes the end of a trial for the job's.
-  const bool has_ended =
-      save.notice->converged || (save.notice->finished && !job.next.attempt->until);
   Progress& progress = job.progress();
-  progress.met_error = has_ended ? error_met_at(job, row) : std::nullopt;
+  progress.met_error =
+      save.notice->finished || save.notice->converged ? error_met_at(job, row) : std::nullopt;
   progress.seconds_per_step = job.seconds_per_step;
   if (step >= job.next.attempt->replay_to) progress.may_break = false;
   if (!save.notice->timings.empty()) progress.save_timings = save.notice->timings;

@@ -114,7 +114,6 @@ bool plan_takeover(Cluster& cluster, Job& job, const Crew& crew, const std::stri
   for (Rank rank; rank.value < crew.layout.ranks(); ++rank) {
     const Worker* const worker = crew.workers[rank.value];
     const Worker* const predecessor = run.members[rank.value];
-    if (!worker->info().moves_ranks) return false;
     if (worker == predecessor) continue;
     plan.successors[rank] = {worker->name(), worker->info().boot_id, worker->info().mesh,
                              present.takeovers + 1};
