@@ -70,3 +70,25 @@ These lost by arithmetic, and were not measured.
 - I thought that the leader's check for old records needed only a worker's first heartbeats. It also counts a witness as
   gone when it falls silent, so leases had to reach it.
 - The case's page was sent again at every recovery, because an empty list of step sizes still named its first step.
+
+## Measured
+
+`benchmarks/coordinator/control_plane.py`, one run each, on five cores of a machine whose load was near four times its
+cores. So the wall times say little, and the processor times are high too. The leader's table of copies by worker came later.
+
+| | 1,000 ranks |
+| --- | --- |
+| Stepping: share of a core; memory | 5.4%; 127 MB |
+| A save's last shard to its commit | 0.9 s, then 0.6 s |
+| A crash: until all have their orders; the leader's work; sent | 0.67 s; 0.29 s; 0.34 MB |
+| A rack, which had the first relays | 1.27 s; 0.36 s; 0.71 MB |
+| A new leader answers | 1.8 s |
+| A cold start steps; sent | 9.5 s; 117 MB |
+
+0.3.0 sent 47 MB for that crash, and worked 0.9 s on a quieter machine.
+
+Two things went badly. In the first seconds most workers found their relays too slow to answer within 1 s, handshake
+included, and stayed with the leader for 10 s. A job that starts then costs a whole sheet for each, which is most likely the cold
+start's 117 MB. And 10,400 workers that started together had not all joined after 120 s, twice. Each opens three TLS links, and
+gives one up after 8 s; the starved processes that held them probably never finished enough in time. The benchmark now paces its starts.
+Whether real workers, with a core each, also need to back off is not known.

@@ -20,6 +20,8 @@ namespace {
 
 constexpr double kRepairSeconds = 2;
 constexpr double kSweepSeconds = 0.02;
+// One thread makes all of a process's handshakes, and thousands at once would all be too late.
+constexpr double kStartsEachSecond = 250;
 constexpr Index kHostsInASubnet = 250;
 
 WorkerInfo info_of(Index number, std::uint16_t port) {
@@ -150,9 +152,10 @@ class SimulatedWorker {
                               workers.at(worker_called(socket) - numbers.begin);
                           called.line().accept(network.adopt(std::move(socket), std::move(tls)));
                         });
-  for (;;) {
+  for (const double began = monotonic_seconds();;) {
     const double now = monotonic_seconds();
     for (Index turn = 0; SimulatedWorker & worker : workers) {
+      if (static_cast<double>(turn) > kStartsEachSecond * (now - began)) break;
       if (++turn % 256 == 0) inbox.run(Seconds(0));
       worker.tend(now);
     }
