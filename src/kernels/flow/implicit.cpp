@@ -140,6 +140,8 @@ class ImplicitLines {
     const Weights back = weights(&BandRow::back);
     const Real* unread = backs.values;
     const auto substitute_in_band = [&](int c, Index at) HWY_ATTR {
+      constexpr Index kCacheLinesAhead = 32;
+      fetch(here_ + at + kCacheLinesAhead * kVector);
       const Vector<Real> old = load(here_ + at);
       writer_.replace(old, multiply_add(back[c], load(above_ + at), old), here_ + at);
     };

@@ -97,6 +97,16 @@ HWY_INLINE void fetch_inputs(const Stencil<Real>& now, const Sheet<Real>& pressu
   __builtin_prefetch(pressures.slots[1] + place);
 }
 
+// Sheets that have waited for a tall system are back in main memory, as are the free ones. A stage
+// has too many streams for the processor to fetch them all by itself.
+template <class Real>
+HWY_INLINE void fetch_slots(const Real* first, int slots) {
+  constexpr Index kCacheLines = 16;
+#pragma GCC unroll 3
+  for (int slot = 0; slot < slots; ++slot)
+    fetch(first + slot * kSlotValues<Real> + kCacheLines * kVectorValues<Real>);
+}
+
 // Inlined into a loop over rows, it is a few percent slower.
 template <class Real, bool kInScratch, bool kHasOlder, bool kInBand,
           Summed kSummed = Summed::nothing>
@@ -113,8 +123,11 @@ HWY_NOINLINE HWY_FLATTEN MomentumBits<Real> advance_row(const MomentumSheets<Rea
   pressure_planes.here.pitch = now_planes.here.pitch;  // already equal; one register is saved
   Real* const next = sheets.next.line(0, row);
   Real* const guessed = kHasOlder ? nullptr : sheets.guessed.line(0, row);
-  const Index ahead = rows_ahead(sheets) * now_planes.here.pitch;
-  constexpr bool kSums = kSummed != Summed::nothing;
+  // In one long row it need not be whole rows, and just past the stencil is best.
+  const Index pitch = now_planes.here.pitch;
+  const Index ahead =
+      pitch == sheets.next.pitch ? pitch + 3 * kVectorValues<Real> : rows_ahead(sheets) * pitch;
+  constexpr bool kSums = kSummed != Summed::nothing;  // which is asked for where sheets wait
   Bits<Real> of_next, of_pressure, of_now, of_older;
   for (Index i = cells.begin; i < cells.end; i += kLanes<Real>) {
     const Cells<Real, kInScratch> now{now_planes, 0, i};
@@ -122,6 +135,13 @@ HWY_NOINLINE HWY_FLATTEN MomentumBits<Real> advance_row(const MomentumSheets<Rea
     const Cells<Real, kInScratch> pressure{pressure_planes, 0, i};
     if (!kInScratch && (kLanes<Real> == kVectorValues<Real> || i % kVectorValues<Real> == 0))
       fetch_inputs(now_planes, pressure_planes.here, i + ahead);
+    if constexpr (kSums && kInScratch) {
+      fetch_slots(now_planes.above.slots[0] + i, kComponents);
+      fetch_slots((kInBand ? older_planes.above : older_planes.here).slots[0] + i, kComponents);
+      fetch_slots(pressure_planes.here.slots[0] + i, 1);
+    }
+    if constexpr (kSums) fetch_slots(next + i, kComponents);
+    if constexpr (kSums && !kHasOlder) fetch_slots(guessed + i, kMostStages - 1);
     const auto q = [&](Shift shift) HWY_ATTR {
       if constexpr (kInScratch) return pressure.at(0, shift);
       return multiply_add(all(guesses[0].older / guesses[0].newer), pressure.at(1, shift),
