@@ -399,9 +399,12 @@ void Run::save(SaveNotice notice) {
   if (!observed.records_scalars.empty())
     notice.records = {field, {{"records", observed.records_scalars}}};
   notice.ranks_without_records = observed.ranks_without_records;
-  verify_on_every_rank();
-  // Sent now, the settled row would run ahead of its turn and leave a gap after it.
-  if (notice.last) worker_.rows().release_until(verified_);
+  collect_rows();
+  // Before a further step, the settled row would run ahead of its turn and leave a gap after it.
+  if (notice.last) {
+    verify_on_every_rank();
+    worker_.rows().release_until(verified_);
+  }
   meter_->report(status());
   if (leads()) {
     worker_.pending().notice = notice;
@@ -413,6 +416,7 @@ void Run::save(SaveNotice notice) {
   if (!observed.records.empty())
     shards.push_back(*write(DatasetKind::records, observed.records, true));
   verify_everything();
+  verified_ = flow.step;
   worker_.pending().shards = std::move(shards);
   worker_.send();
 }
@@ -436,6 +440,7 @@ std::optional<WrittenShard> Run::write(DatasetKind kind, std::span<const NamedAr
     } catch (const WrongBits&) {
       throw;
     } catch (const OtherContents&) {
+      verify_everything();  // wrong bits would explain it
       throw;
     } catch (const std::runtime_error& error) {
       status().save_error = error.what();

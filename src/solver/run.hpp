@@ -68,7 +68,9 @@ class Run {
   Observers observers_;
   Reduction verdict_;
   Step first_step_;
-  Step verified_;  // the last step after which every rank is known to have verified everything
+  // The last step after which every rank has verified everything. After a save that is not the
+  // last, this is known only once the next step is over.
+  Step verified_;
   double passed_time_ = -1;    // the output up to here has been made
   double paused_at_ = 0;       // the start of the time that `status().pause` accounts for
   double takeover_after_ = 0;  // one that a successor was missing from is tried again then
