@@ -4,41 +4,16 @@
 #include "analysis/sampling/sampler.hpp"
 #include "analysis/statistics/convergence.hpp"
 #include "analysis/statistics/summary.hpp"
+#include "base/checksum_guard.hpp"
 #include "base/json.hpp"
-#include "base/wrong_bits.hpp"
 
 namespace millrace::inline analysis {
-
-namespace {
-
-// Checks a Sampler or a Recorder between its changes, as far as its `checksum` goes. Each has its
-// own, since a flip during a change is not seen.
-template <class Part>
-class Watch {
- public:
-  Watch(const Part& part, std::string_view name) : part_(part), name_(name) {}
-
-  void verify() const { require_same_sum(part_.checksum(), at_rest_, name_); }
-  template <class Body>
-  void change(const Body& body) {
-    verify();
-    body();
-    at_rest_ = part_.checksum();
-  }
-
- private:
-  const Part& part_;
-  std::string_view name_;
-  std::uint64_t at_rest_ = part_.checksum();
-};
-
-}  // namespace
 
 struct Observers::State {
   State(Case wanted, Team& own_team) : settings(std::move(wanted)), team(own_team) {}
 
   void finish_sample() {
-    sampler_watch.change([&] { sampler.finish(); });
+    sampler_guard.change([&] { sampler.finish(); });
   }
 
   // The same on every rank.
@@ -60,8 +35,9 @@ struct Observers::State {
   Team& team;
   Sampler sampler{settings, team};
   Recorder recorder{settings, team};
-  Watch<Sampler> sampler_watch{sampler, "a sample for the statistics"};
-  Watch<Recorder> recorder_watch{recorder, "a sample for the planes and probes"};
+  ChecksumGuard sampler_guard{[this] { return sampler.checksum(); }, "a sample for the statistics"};
+  ChecksumGuard recorder_guard{[this] { return recorder.checksum(); },
+                               "a sample for the planes and probes"};
   PressureMean pressure_mean{settings.grid, team};
   Reduction pressure_sum{team, Reduction::Over::job, Reduction::To::all, 1, 0};
   Reduction height_sum{team, Reduction::Over::job, Reduction::To::all,
@@ -79,7 +55,7 @@ Observers::~Observers() = default;
 void Observers::restore(ByteView scalars, ArraySource& arrays) {
   ObservedSummary summary = ObservedSummary::decoded(scalars);
   state_->was_rounded = summary.was_rounded;
-  state_->sampler_watch.change(
+  state_->sampler_guard.change(
       [&] { state_->sampler.restore(std::move(summary.windows), arrays); });
 }
 
@@ -89,20 +65,20 @@ double Observers::output_until(const Flow& flow) const {
 
 void Observers::begin(const Flow& flow) {
   state_->records_given = false;
-  state_->recorder_watch.change([&] { state_->recorder.begin(flow, output_until(flow)); });
+  state_->recorder_guard.change([&] { state_->recorder.begin(flow, output_until(flow)); });
   state_->was_rounded = true;
 }
 
 void Observers::observe(const Flow& flow) {
   const Profile::Phase phase(state_->team.profile, "statistics");
   const Index windows = state_->sampler.windows().count();
-  state_->sampler_watch.change([&] { state_->sampler.observe(flow); });
+  state_->sampler_guard.change([&] { state_->sampler.observe(flow); });
   // Judged as each window opens, and not at saves, so that the last step is always the same.
   state_->ends_job = state_->settings.time.until_converged &&
                      state_->sampler.windows().count() != windows &&
                      !drive_changes_within(state_->settings, flow.time, INFINITY) &&
                      state_->convergence().converged;
-  state_->recorder_watch.change([&] {
+  state_->recorder_guard.change([&] {
     if (std::exchange(state_->records_given, false)) state_->recorder.clear();
     state_->recorder.observe(flow);
   });
@@ -132,7 +108,7 @@ ObservedState Observers::state(const Flow& flow) {
 
   if (state_->recorder.index().instants > 0) {
     observed.records_scalars = state_->recorder.index().encoded();
-    state_->recorder_watch.change([&] { observed.records = state_->recorder.finish(); });
+    state_->recorder_guard.change([&] { observed.records = state_->recorder.finish(); });
     observed.ranks_without_records = state_->recorder.ranks_without_records();
   }
   state_->records_given = true;
@@ -143,7 +119,7 @@ ObservedState Observers::carry() {
   state_->finish_sample();
   ObservedState observed{.scalars = ObservedSummary{state_->sampler.windows()}.encoded(),
                          .arrays = state_->sampler.arrays()};
-  state_->recorder_watch.change(
+  state_->recorder_guard.change(
       [&] { std::ranges::copy(state_->recorder.arrays(), std::back_inserter(observed.arrays)); });
   observed.records_scalars = encode(state_->recorder.counts());
   return observed;
@@ -151,13 +127,13 @@ ObservedState Observers::carry() {
 
 void Observers::take_over(ByteView scalars, ByteView records_scalars, ArraySource& arrays) {
   restore(scalars, arrays);
-  state_->recorder_watch.change(
+  state_->recorder_guard.change(
       [&] { state_->recorder.restore(decode<std::vector<Index>>(records_scalars), arrays); });
 }
 
 void Observers::verify() {
-  state_->sampler_watch.verify();
-  state_->recorder_watch.verify();
+  state_->sampler_guard.verify();
+  state_->recorder_guard.verify();
   state_->sampler.verify_sums();
   state_->recorder.verify_records();
 }

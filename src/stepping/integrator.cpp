@@ -28,7 +28,6 @@ Integrator<Real>::Integrator(Case given, Team& team)
       stepper_.keep_sums(level->fluctuations[n], kinds[n], false);
   for (const BasicView<Real>& pressure : {pressures_.p, pressures_.p_before})
     stepper_.keep_sums(pressure, pressure_field(settings), true);
-  seal();
 }
 
 template <class Real>
@@ -46,13 +45,8 @@ std::uint64_t Integrator<Real>::digest() const {
 }
 
 template <class Real>
-void Integrator<Real>::check_seal() const {
-  if (digest() != sealed_) throw WrongBits("the history of the steps");
-}
-
-template <class Real>
 void Integrator<Real>::verify() const {
-  check_seal();
+  guard_.verify();
   if (history_.next_dt != 0) stepper_.verify(now_, pressures_);  // or else a start has failed
 }
 
@@ -71,8 +65,15 @@ SplitFields<Real> Integrator<Real>::new_fields(bool needed) {
 
 template <class Real>
 int Integrator<Real>::advance(int signal, std::optional<double> size, bool watched) {
-  check_seal();
   signal_out_ = signal;
+  make_step(size);
+  if (watched) stepper_.await_ghosts();
+  return signal_in_;
+}
+
+template <class Real>
+void Integrator<Real>::make_step(std::optional<double> size) {
+  const auto change = guard_.change();
   pressure_times_ = history_.pressure_times(block.team.layout.scheme);
   if (!shown_.of(history_.step + 1) && std::exchange(history_.inherited, 0) != 0)
     stepper_.set_inherited(false);
@@ -88,9 +89,6 @@ int Integrator<Real>::advance(int signal, std::optional<double> size, bool watch
   measured_ = false;
   gauges_.read(flow());
   stepper_.mean_equations().find_hydrostatic(now_.means, history_.time, hydrostatic_);
-  seal();
-  if (watched) stepper_.await_ghosts();
-  return signal_in_;
 }
 
 // The stages take the pressure and force from the last two steps, and one projection corrects them.
@@ -156,10 +154,9 @@ bool Integrator<Real>::predict(std::span<const StageTask> stages, const SplitFie
   const double judged = shown_.of(history_.step + 1) == dt ? dt / 2 : dt;
   const auto is_accepted = [&] {
     const SweepPlan plan{stages, history_.time, !measured_ && !stages.empty(), history_.step};
-    seal();
-    const SweepTotals& totals =
-        stepper_.predict(plan, older, from, pressures_, projection, dt, signal_out_);
-    check_seal();
+    const SweepTotals& totals = guard_.rest_during([&]() -> const SweepTotals& {
+      return stepper_.predict(plan, older, from, pressures_, projection, dt, signal_out_);
+    });
     signal_in_ = totals.signal;
     if (plan.measures) take_measures(totals.measures);
     peaks_ = totals.peaks;
@@ -181,10 +178,7 @@ bool Integrator<Real>::predict(std::span<const StageTask> stages, const SplitFie
 
 template <class Real>
 double Integrator<Real>::correct() {
-  seal();
-  const double force = stepper_.correct();
-  check_seal();
-  return force;
+  return guard_.rest_during([&] { return stepper_.correct(); });
 }
 
 template <class Real>
@@ -203,7 +197,6 @@ void Integrator<Real>::take_measures(const Measures& measures) {
 
 template <class Real>
 void Integrator<Real>::blow_up(std::string_view what) {
-  seal();
   const std::string cause =
       history_.next_dt == 0 ? "the start field holds values that are not finite, or huge"
       : settings.time.dt
@@ -255,6 +248,7 @@ void Integrator<Real>::require_range(const ScalarSettings& scalar, const ConstVi
 // divergence.
 template <class Real>
 void Integrator<Real>::start(const Start& fill, bool has_built_in_velocity) {
+  const auto change = guard_.change();
   if (has_built_in_velocity) split_built_in_velocity(settings, block, now_);
   const Box& box = block.box;
   {
@@ -286,7 +280,6 @@ void Integrator<Real>::start(const Start& fill, bool has_built_in_velocity) {
   gauges_.read(flow());
   find_first_pressure();
   stepper_.mean_equations().find_hydrostatic(now_.means, history_.time, hydrostatic_);
-  seal();
 }
 
 // From trials of the first stage, which leave the velocity alone. Without a band the first trial is
@@ -308,6 +301,14 @@ void Integrator<Real>::find_first_pressure() {
 
 template <class Real>
 void Integrator<Real>::restore(ByteView scalars, ArraySource& arrays) {
+  read_state(scalars, arrays);
+  stepper_.fill_ghosts(now_, pressures_.p, history_.time);
+  stepper_.fill_ghosts(now_, pressures_.p_before, history_.time);
+}
+
+template <class Real>
+void Integrator<Real>::read_state(ByteView scalars, ArraySource& arrays) {
+  const auto change = guard_.change();
   const SavedHistory saved = decode_history(gauges_.restore(scalars));
   history_ = saved.history;
   measured_ = true;
@@ -329,9 +330,6 @@ void Integrator<Real>::restore(ByteView scalars, ArraySource& arrays) {
   } else {
     split_stored(arrays, saved.has_p_before);
   }
-  seal();
-  stepper_.fill_ghosts(now_, pressures_.p, history_.time);
-  stepper_.fill_ghosts(now_, pressures_.p_before, history_.time);
 }
 
 // From a save of an earlier release, which holds whole values.
@@ -357,19 +355,17 @@ void Integrator<Real>::split_stored(ArraySource& arrays, bool has_p_before) {
 
 template <class Real>
 void Integrator<Real>::repeat(const ShownSizes& shown) {
-  check_seal();
+  const auto change = guard_.change();
   shown_ = shown;
   if (history_.next_dt > 0) history_.next_dt = shown_.size_for(history_.step + 1, history_.next_dt);
-  seal();
 }
 
 template <class Real>
 void Integrator<Real>::renumber(Step step, double time) {
-  check_seal();
+  const auto change = guard_.change();
   history_.step = step;
   history_.time = time;
   gauges_.move_to(time);
-  seal();
   stepper_.complete_at_walls(now_, time);
 }
 
@@ -377,22 +373,20 @@ template <class Real>
 void Integrator<Real>::settle() {
   if (measured_) return;
   const Measures measures = stepper_.measure(now_, history_.time);
-  check_seal();
+  const auto change = guard_.change();
   take_measures(measures);
-  seal();
 }
 
 template <class Real>
 std::optional<Row> Integrator<Real>::take_row() {
   if (rows_.empty()) return std::nullopt;
-  check_seal();
+  const auto change = guard_.change();
   auto [row, measures] = rows_[rows_taken_++];
   add_columns(settings, measures, row);
   gauges_.add_columns(row);
   if (rows_taken_ == rows_.size()) {
     rows_.clear();
     rows_taken_ = 0;
-    seal();
   }
   return row;
 }
@@ -425,7 +419,7 @@ SimulationState Integrator<Real>::state() const {
   if (std::is_same_v<Real, double>) saved.remainders = now_.means.remainders();
   SimulationState state{encode(saved)};
   gauges_.append_to(state.scalars);
-  check_seal();
+  guard_.verify();
   for (Index field = 0; field < std::ssize(kinds); ++field)
     state.arrays.push_back({kinds[field].name, now_.whole(field)});
   const Flow present = flow();

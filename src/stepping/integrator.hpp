@@ -1,6 +1,7 @@
 // A Simulation in one precision: the flow, and the schemes that step it.
 #pragma once
 
+#include "base/checksum_guard.hpp"
 #include "stepping/divergence_limit.hpp"
 #include "stepping/gauges.hpp"
 #include "stepping/history.hpp"
@@ -37,6 +38,7 @@ class Integrator {
   const std::vector<FieldKind> kinds = advanced_fields(settings);
 
  private:
+  void make_step(std::optional<double> size);
   // Each returns false if the step must be shorter. The velocity and scalars are then as they were,
   // but step_rk3 keeps the pressure and force of the stages that it finished, as its next guess.
   bool step_one_solve(double dt);
@@ -52,13 +54,11 @@ class Integrator {
   void guard_scalars(double dt);
   void complete_peaks(double time);
   void find_first_pressure();
+  void read_state(ByteView scalars, ArraySource& arrays);
   void split_stored(ArraySource& arrays, bool has_p_before);
 
-  // The numbers that carry the run on are sealed whenever it waits, or works on the arrays, and are
-  // checked before they change again.
+  // Of the numbers that carry the run on.
   std::uint64_t digest() const;
-  void seal() { sealed_ = digest(); }
-  void check_seal() const;
 
   BasicView<Real> new_array();
   SplitFields<Real> new_fields(bool needed = true);
@@ -93,8 +93,9 @@ class Integrator {
   int signal_in_ = 0;
   std::vector<std::pair<Row, Measures>> rows_;  // further columns allocate, so they are added later
   std::size_t rows_taken_ = 0;
-  std::uint64_t sealed_ = 0;
   mutable std::vector<Horizontal> stored_means_;  // for `state`
+  // Last, since it takes the digest as it is made.
+  ChecksumGuard guard_{[this] { return digest(); }, "the history of the steps"};
 };
 
 }  // namespace millrace::inline stepping
