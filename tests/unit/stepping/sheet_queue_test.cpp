@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <functional>
+
 #include "flipped_bit.hpp"
 #include "stepping/implicit_solve.hpp"
 
@@ -27,17 +29,23 @@ class LongSheetQueue : public testing::Test {
     return queue_.is_sound();
   }
 
-  // All planes but the outer two, as one system of a band.
-  void solve() {
+  // All planes but the outer two, as one system of a band. `between` runs after its first half.
+  // Returns whether the solve was sound.
+  bool solve(
+      const CellFlags& fast = {}, const std::function<void()>& between = [] {}) {
     ImplicitRow row;
     row.band_in_float = {.lower = 1, .upper = 1, .pivot = 0.4, .back = 0.4};
     const std::vector<ImplicitRows> rows(kPlanes, {row, row, row});
     ImplicitSolve<float> solve(pool_, kPlanes);
-    for (Index end = 2; end < kPlanes; ++end) solve.eliminate({{1, end}, queue_, rows, kPatch}, {});
+    for (Index j = 1; j < kPlanes - 1; ++j)
+      solve.eliminate({{1, j + 1}, queue_, rows, kPatch},
+                      {fast, queue_.around(j), queue_.around(j)});
+    between();
     solve.substitute({{1, kPlanes - 1}, queue_, rows, kPatch});
+    return solve.is_sound();
   }
 
-  SheetPool<float> pool_{kPlanes};
+  SheetPool<float> pool_{kPlanes + 1};
   SheetQueue<float> queue_{pool_, kPlanes};
 };
 
@@ -70,6 +78,15 @@ TEST_F(LongSheetQueue, ASolveDoesNotHideAFlip) {
   const FlippedBit flipped(queue_[3].line(1, 2)[3]);
   solve();
   EXPECT_FALSE(ends_sound());
+}
+
+TEST_F(LongSheetQueue, AChangeOfABackThatWaitsIsFound) {
+  CellFlags fast;
+  fast.set(CellFlags::kOrigin + 2);
+  float* const backs = pool_.take_space().data();  // the only free sheet
+  pool_.give_back(backs);
+  EXPECT_TRUE(solve(fast));
+  EXPECT_FALSE(solve(fast, [&] { *backs += 1; }));
 }
 
 TEST_F(LongSheetQueue, AFlipInTheSolutionIsFound) {
