@@ -46,6 +46,27 @@ way. Taking planes in turn, each timed by the cycle counter, equal code read wit
 The bold ones were kept. Sheets in the core are warm, and are not fetched. The solve's downward half takes 0.91; 0.87 with 32 lines, which is a noisier figure.
 [lean-sweep.md](lean-sweep.md) concluded that moving work about gains nothing. That holds only where sheets do not wait.
 
+## Together, against 0.3.0
+
+The median step of `millrace bench`, in ms, on a machine that ran nothing else, though its host did. The two builds ran in turn, three times each, for 7 to 11 steps after
+4 (150 on the small pencil). The new one also has the checks, the convected guess of the pressure and encrypted messages, which were not timed apart. It does not yet have
+"Cure bursts where they happen".
+
+| Pencils | Precision | 0.3.0 | New | Ratio of medians |
+| --- | --- | --- | --- | --- |
+| One, tanh | Mixed | 113, 106, 103 | 99, 100, 98 | 0.93 |
+| | Double | 205, 192, 189 | 188, 188, 187 | 0.98 |
+| One, natural | Mixed | 103, 77, 96 | 83, 83, 122 | 0.87 |
+| | Double | 156, 167, 143 | 152, 151, 156 | 0.98 |
+| 2 x 2, tanh | Mixed | 183, 187, 178 | 193, 182, 188 | 1.03 |
+| | Double | 308, 337, 347 | 334, 365, 375 | 1.08 |
+| That grid as one, on four threads | Mixed | 211, 177, 143 | 152, 149, 168 | 0.86 |
+| | Double | 294, 280, 288 | 266, 277, 311 | 0.96 |
+| One of 32 x 64 x 48 | Mixed | 2.5, 2.5, 3.5 | 2.8, 4.0, 2.7 | 1.09 |
+| | Double | 3.9, 4.0, 5.5 | 4.1, 4.0, 4.2 | 1.03 |
+
+Only the first two rows are clear of the scatter. So these changes have about paid for what was added since 0.3.0. Cut layouts and small pencils are still a little slower than they were.
+
 ## The phases against their rooflines
 
 Mixed precision, one pencil, after the first two changes and before the fetching. The floors are counted bytes at the 25 GB/s that a plain pass got
