@@ -39,7 +39,7 @@ class LongSheetQueue : public testing::Test {
     ImplicitSolve<float> solve(pool_, kPlanes);
     for (Index j = 1; j < kPlanes - 1; ++j)
       solve.eliminate({{1, j + 1}, queue_, rows, kPatch},
-                      {fast, queue_.around(j), queue_.around(j)});
+                      {fast, queue_.around(j), queue_.around(j), queue_.around(j)});
     between();
     solve.substitute({{1, kPlanes - 1}, queue_, rows, kPatch});
     return solve.is_sound();
