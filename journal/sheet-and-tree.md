@@ -92,3 +92,16 @@ included, and stayed with the leader for 10 s. A job that starts then costs a wh
 start's 117 MB. And 10,400 workers that started together had not all joined after 120 s, twice. Each opens three TLS links, and
 gives one up after 8 s; the starved processes that held them probably never finished enough in time. The benchmark now paces its starts.
 Whether real workers, with a core each, also need to back off is not known.
+
+Started 650 at a time, all 10,400 did join, while the machine's load was eight to ten times its cores.
+
+| | 10,000 ranks | Aim |
+| --- | --- | --- |
+| Submission until all have their orders; sent | 11 s; 991 MB | |
+| Stepping, just after a crash: share of a core; memory | 37%; 1.9 GB | 5%; 400 MB |
+| A save's last shard to its commit; sent | 2.5 s; 343 MB | 0.5 s |
+| A crash: attempts; until all have their orders; the leader's work; sent | 1; 5.7 s; 3.8 s; 15 MB | 1; 2 s; 0.5 s; 2 MB |
+
+So the job recovers, which 0.3.0's did not, and every other aim is missed. The bytes suggest that thousands of starved workers had left
+their relays, and were each sent the sheet's pages directly. That was not counted, and the leader was not profiled. The run needs
+repeating on a quiet machine.
