@@ -127,5 +127,13 @@ looks at 65 generations, the latest index always had its shards, and the place u
 The packaged program, on twelve workers, copied a job to S3 with one owner dead, and used a place of over 1,100 files, whose
 listing takes two pages.
 
-Not tried: Amazon's S3, HTTPS, a valid session token, a networked file system, a shard of over 5 GB, and more than twelve real
+A model that had not built them then tried these, and each gave the bits of the original or of an undisturbed twin:
+
+- Leaders and owners were killed amid copies, every disk was lost, and a leader and a worker were killed amid the fetch.
+- An archived and resized job, a branch and a job from an upload moved to a new target, and lost every disk.
+- Two live clones extended one job, with one target.
+- A job of 64 workers was unpacked on them, and on two.
+- A target hung while the worker's disk shrank, until the copy gave way. The job kept its first attempt.
+
+Not tried: Amazon's S3, HTTPS, a valid session token, a networked file system, a shard of over 5 GB, and more than 64 real
 workers. Only a folder was made full, and not a bucket.
