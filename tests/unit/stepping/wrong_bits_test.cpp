@@ -170,6 +170,16 @@ TEST(WrongBits, AFlipBetweenTheSweepAndTheCorrectionIsFound) {
   }
 }
 
+// A long step's correction reads those.
+TEST(WrongBits, AFlipInAPressuresGhostAfterTheSweepIsFound) {
+  for (const Index array : {4, 5}) {
+    const Damage damage = [&](Simulation& simulation, Team& team) {
+      after_next_sweep(team, [field = array_of(simulation.flow(), array)] { flip(field, 9, 8, -1, 0); });
+    };
+    EXPECT_THAT(finding({kMixed}, damage, step), testing::HasSubstr("pressure"));
+  }
+}
+
 // Two changes that cancel in the sums stand for a fault in the arithmetic.
 TEST(WrongBits, APassingFaultDoesNotShortenTheStep) {
   const auto spoil = [](bool passes) -> Damage {

@@ -1,0 +1,117 @@
+// The step that turbulence takes: see docs/numerics.md.
+#include <cmath>
+
+#include "case/step_size.hpp"
+#include "physics/convection.hpp"
+#include "physics/scheme.hpp"
+#include "stepping/harness.hpp"
+#include "stepping/history.hpp"
+
+namespace millrace {
+namespace {
+
+// One step of du/dt = (explicit_rate + implicit_rate) u, from u = 1.
+double factor_of(const Stages& stages, ImplicitWeights Stage::*weights, double explicit_rate,
+                 double implicit_rate) {
+  double older = 1, now = 1;
+  for (const Stage& stage : stages) {
+    const auto [a, b] = stage.*weights;
+    const double change = stage.carry * (now - older) +
+                          stage.rate * (explicit_rate + implicit_rate) * now +
+                          implicit_rate * a * (older - now);
+    older = std::exchange(now, now + change / (1 - b * implicit_rate));
+  }
+  return now;
+}
+
+TEST(LongStep, IsSecondOrder) {
+  for (const auto weights : {&Stage::viscous, &Stage::advective})
+    EXPECT_NEAR(factor_of(stages_of(1), weights, 1e-3, -2e-3), std::exp(-1e-3), 5e-9);
+  for (const double share : {0.2, 0.5, 0.9})
+    EXPECT_NEAR(factor_of(stages_of(share), &Stage::viscous, 1e-3, 0), std::exp(1e-3), 1e-10);
+}
+
+TEST(LongStep, ComesInByDegrees) {
+  EXPECT_NEAR(factor_of(stages_of(1e-9), &Stage::viscous, -1, -5),
+              factor_of(kStages, &Stage::viscous, -1, -5), 1e-8);
+  const StepSize rule(channel({40, 30, 12, 10, tanh_faces(24, 1.5)}, 1e-4));
+  const AccurateSteps steps = rule.accurate_steps({.mean_speed = 0.85, .turbulence = 1});
+  for (const auto& [size, share] :
+       {std::pair{0.5, 0.0}, {1, 0}, {1.05, 0.5}, {1.1, 1}, {1.5, 1}, {1.575, 0.5}, {2, 0}})
+    EXPECT_NEAR(steps.long_share(size), share, 1e-12) << size;
+}
+
+TEST(LongStep, IsTakenOnlyInTurbulenceAndWhereItIsStable) {
+  const StepSize rule(channel({40, 30, 12, 10, tanh_faces(24, 1.5)}, 1e-4));
+  const Peaks turbulent{.mean_speed = 0.85, .turbulence = 1};
+  EXPECT_DOUBLE_EQ(rule.choose(turbulent, 0), 1.35);
+  for (const auto& [peak, value] : {std::pair{&Peaks::turbulence, 0.0},
+                                    {&Peaks::eddy_speed, 0.85},
+                                    {&Peaks::swept_damping, 2.2}}) {
+    Peaks peaks = turbulent;
+    peaks.*peak = value;
+    EXPECT_DOUBLE_EQ(rule.choose(peaks, 0), 1);
+    EXPECT_EQ(rule.accurate_steps(peaks).long_share(1.3), 0);
+  }
+}
+
+TEST(LongStep, IsNotTakenByAFaintlyDisturbedLaminarFlow) {
+  const Case settings = channel({6, 3, 32, 8, tanh_faces(32, 1.5)}, 1e-3);
+  Arrays start = sample(settings.grid, [](int component, double x, double y, double) {
+    return (1 - y * y) * (component == kU ? 1.5 : 1e-2 * std::sin(M_PI * x / 3));
+  });
+  const Outcome outcome =
+      simulate(settings, {.scheme = Scheme::rk3_one_solve, .steps = 10, .velocity = &start});
+  const History history = decode_history(outcome.scalars).history;
+  EXPECT_EQ(history.lasting, 0);
+  EXPECT_EQ(history.accurate.lengthened, history.accurate.plain);
+}
+
+TEST(EddySpeeds, AreThoseOfTheBufferLayerAtANoSlipWall) {
+  const Case settings = channel({1, 1, 2, 2, tanh_faces(200, 1.5)}, 1e-4);
+  std::vector<double> sliding(200);
+  for (Index j = 0; j < 200; ++j) sliding[j] = settings.grid.y(j);
+  std::vector<EddySpeeds> speeds(200);
+  find_eddy_speeds(settings.grid, walls_of(settings), 1e-4, sliding, speeds);
+  for (Index j = 0; j < 200; ++j) {  // a wall unit is 0.01, in length and in speed
+    ASSERT_NEAR(speeds[j].mean, std::clamp(sliding[j], -0.84, 0.84), 1e-12);
+    ASSERT_NEAR(speeds[j].spread, 0.025 * std::abs(sliding[j]), 1e-12);
+  }
+}
+
+// The rms change from cell to cell along x, in plane j.
+double roughness_in_x(Outcome& outcome, const std::string& name, Index j) {
+  const View field = outcome.arrays[name];
+  double sum = 0;
+  for (Index k = 0; k < field.box.z.end; ++k)
+    for (Index i = 0; i < field.box.x.end; ++i)
+      sum += std::pow(field(j, k, (i + 1) % field.box.x.end) - field(j, k, i), 2);
+  return std::sqrt(sum);
+}
+
+// The first cells are a sixth of a wall unit high, so that the band is stiff.
+TEST(LongStep, KeepsTheGradientsOfTurbulenceAndOfItsScalar) {
+  const Case settings = case_of("size = [2.4, 2, 1]\ncells = [64, 96, 40]\nstretch = 2.8", R"(
+    [flow]
+    re_bulk = 2800
+    [[scalars]]
+    name = "s"
+    prandtl = 0.71
+    bottom_value = 0.5
+    top_value = -0.5
+    [initial]
+    kind = "synthetic")");
+  Outcome start = simulate(settings, {kMixed, 200});
+  Outcome run = simulate(settings, {.scheme = kMixed, .steps = 100, .saved = &start});
+  EXPECT_GT(run.rows.back().dt, 1.25 * decode_history(run.scalars).history.accurate.plain);
+  Plan finely{.scheme = kMixed, .steps = 300, .saved = &start};
+  for (const Row& row : run.rows) finely.sizes.insert(finely.sizes.end(), 3, row.dt / 3);
+  Outcome truth = simulate(settings, finely);
+  for (const char* name : {"u", "v", "w", "scalar_s"})
+    for (const Index j : {1, 4, 12, 24, 48, 72, 84, 92, 95})
+      EXPECT_NEAR(roughness_in_x(run, name, j) / roughness_in_x(truth, name, j), 1, 0.01)
+          << name << " in plane " << j;
+}
+
+}  // namespace
+}  // namespace millrace
