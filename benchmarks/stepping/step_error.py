@@ -106,7 +106,7 @@ def main() -> None:
         return np.hstack([window["wall_stress"],
                           *(folded(window, f"rms {name}")[places] for name in "uvw")])
 
-    alike = means_of(longer + shorter, large_scales if options.alike else lambda _: [])
+    alike = means_of(longer + shorter, large_scales if options.alike else lambda _: np.empty(0))
 
     def error(value: Any, root: float) -> tuple[Array, Array]:
         rows = means_of(longer, value), means_of(shorter, value)

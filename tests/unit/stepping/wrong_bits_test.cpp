@@ -174,7 +174,8 @@ TEST(WrongBits, AFlipBetweenTheSweepAndTheCorrectionIsFound) {
 TEST(WrongBits, AFlipInAPressuresGhostAfterTheSweepIsFound) {
   for (const Index array : {4, 5}) {
     const Damage damage = [&](Simulation& simulation, Team& team) {
-      after_next_sweep(team, [field = array_of(simulation.flow(), array)] { flip(field, 9, 8, -1, 0); });
+      after_next_sweep(team,
+                       [field = array_of(simulation.flow(), array)] { flip(field, 9, 8, -1, 0); });
     };
     EXPECT_THAT(finding({kMixed}, damage, step), testing::HasSubstr("pressure"));
   }
