@@ -41,5 +41,5 @@ wind.
 
 ## Not done
 
-- A conversion takes a field of a changing gradient to have the speed of that gradient's steady flow, though it lags.
+- A conversion takes a field of a changing wind, or of changing walls, to have followed them at once.
 - The default heights of the spectra are those of the friction at time 0.

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "base/json.hpp"
 #include "case/drives.hpp"
+#include "case/reached_flow.hpp"
 #include "case/scales.hpp"
 
 namespace millrace::inline cases {
@@ -132,6 +133,12 @@ Conversion between_drives(const Case& parent, double time, const Case& child) {
   return conversion;
 }
 
+// A pulsation that the child shares simply goes on.
+Case parent_at(const Case& parent, double time, const Case& child) {
+  const bool shared = drives_of(parent).pulsation == drives_of(child).pulsation;
+  return flow_reached_at(shared ? without_pulsation(parent) : parent, time);
+}
+
 // The child's wave has the phase -k x, where the stored cells have `phase` - `wavenumber` x.
 double shift_onto_wave(double phase, double wavenumber) {
   return std::remainder(phase, kFullTurn) / wavenumber;
@@ -176,9 +183,9 @@ MILLRACE_JSON(Conversion, factor, mean_matrix, walls_before, uniform, sliding, t
               stokes_layers, shift, stored_as)
 
 Conversion conversion_between(const Case& parent, double time, double first_x, const Case& child) {
-  Conversion conversion = child.initial.scale
-                              ? Conversion{}
-                              : between_drives(steady_at(parent, time), time, steady_at(child, 0));
+  Conversion conversion = child.initial.scale ? Conversion{}
+                                              : between_drives(parent_at(parent, time, child), time,
+                                                               steady_at(child, 0));
   meet_walls_phase(parent, time, first_x, child, conversion);
   if (stays_in_place(parent) && stays_in_place(child))
     conversion.shift = -std::remainder(first_x, parent.grid.lx);
@@ -227,7 +234,10 @@ bool phase_depends_on_time(const Case& parent, const Case& child) {
 }
 
 bool factor_depends_on_time(const Case& parent, const Case& child) {
-  if (drive_changes_within(parent, 0, INFINITY) && !child.initial.scale) return true;
+  const auto& pulsation = drives_of(parent).pulsation;
+  const bool changes = drive_changes_within(parent, 0, INFINITY) ||
+                       (pulsation && pulsation != drives_of(child).pulsation);
+  if (changes && !child.initial.scale) return true;
   const bool goes_by_convection = !child.initial.scale &&
                                   drive_of(parent, child).strongest() == InPlane{} &&
                                   drive_of(child, parent).strongest() == InPlane{};

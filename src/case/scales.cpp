@@ -5,9 +5,11 @@
 #include <numbers>
 
 #include "base/portable_math.hpp"
+#include "case/bisection.hpp"
 #include "case/drives.hpp"
 #include "case/friction.hpp"
 #include "case/terms/traits.hpp"
+#include "case/terms/turbines.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -29,6 +31,16 @@ double share_over_canopy(const Case& settings, double bulk_over_friction) {
       1 / std::sqrt(canopy.drag * canopy.height) + 2.5 * portable::log(1 + 0.5 / canopy.height);
   const double share = std::min(rough / bulk_over_friction, 1.0);
   return settings.walls.open ? share : (1 + share) / 2;
+}
+
+// Their thrust for each unit of volume, over the bulk velocity's square, by momentum theory.
+double drag_of_turbines(const Case& settings) {
+  double thrust = 0;
+  for (const terms::Turbine& turbine : terms::Turbines::of(settings)) {
+    const double along = portable::cos(turbine.yaw * std::numbers::pi / 180);
+    thrust += along * turbine.thrust(along * 4 / (4 + turbine.thrust_coefficient));
+  }
+  return thrust > 0 ? thrust / (settings.grid.lx * height_of(settings.grid) * settings.grid.lz) : 0;
 }
 
 // Whether the scalar may at some time put light fluid under heavy.
@@ -115,9 +127,18 @@ InPlane through_flow(const Case& settings) {
 }
 
 double unturned_speed(const Case& settings) {
-  const double friction = std::sqrt(std::abs(*settings.flow.pressure_gradient));
-  const double speed = bulk_velocity_for(friction, settings.flow.viscosity);
-  return speed * share_over_canopy(settings, speed / friction);
+  const auto speed_under = [&](double stress) {
+    const double friction = std::sqrt(stress);
+    const double speed = bulk_velocity_for(friction, settings.flow.viscosity);
+    return speed * share_over_canopy(settings, speed / friction);
+  };
+  const double gradient = std::abs(*settings.flow.pressure_gradient);
+  const double drag = drag_of_turbines(settings);
+  if (drag == 0) return speed_under(gradient);
+  return speed_under(root_between(0, gradient, [&](double stress) {
+    const double speed = speed_under(stress);
+    return stress + drag * speed * speed - gradient;
+  }));
 }
 
 double span_of_given_values(const ScalarSettings& scalar) {
