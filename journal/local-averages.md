@@ -53,10 +53,36 @@ On 96 x 48 x 96 cells in mixed precision, with a sample every 10 steps, three ca
 machine. Over the plain case's processor time, keeping x took 1.05 to 1.07. Keeping x and z at every height took 3.6 to 3.8, where I had
 guessed 1.15. These runs were short, so they include the early joins of windows.
 
+The sample's loops then ran over rows inside columns. On 64 x 32 x 64 cells, with a sample every 5 steps, this is what a whole volume
+added for each cell and sample, from the difference of a long run and a short one. Each was timed once, on a busy machine, and the bits are the same:
+
+| Loops | Nanoseconds |
+| --- | --- |
+| As they were | 620 |
+| In the order of memory, with the records fetched ahead | 550 |
+| Also vectorised, by `-O3` | 310 |
+
+So the order, which I had blamed, was the smaller part. Whole jobs of 300 steps, in turn, went from 10.0, 8.1 and 7.5 s to 7.2, 5.0 and
+5.4 s. A step then takes 2.7 times the plain one, or 1.2 times if only x is kept. `plan` is fitted to those two.
+
+## The errors against seeds
+
+Eight seeds of one turbine in an open channel, at Re_b 1800 on 40 x 24 x 32 cells, were averaged for 34 turnovers. This is the share of
+values that lay within two errors of the seeds' mean, allowing for each one's own part in that:
+
+| Average | `u_mean` | `v_mean` | `w_mean` | `uu` | `uv` |
+| --- | --- | --- | --- | --- | --- |
+| A map at the hub | 0.94 | 0.96 | 0.83 | 0.93 | 0.97 |
+| Keeping x | 0.96 | 0.97 | 0.79 | 0.91 | 0.96 |
+| By 8 phases | 0.95 | 0.97 | 0.79 | 0.90 | 0.97 |
+| By 8 phases, in the 12 seeds of pulsating-verdicts.md | 0.97 | 0.96 | 0.90 | 0.96 | 0.98 |
+
+The spread of the turbine's mean power was 1.01 times its error. That of `w_mean` was up to 1.7 times. The likely cause is that nothing
+but friction holds the bulk along z, which then remembers for about 12 turnovers. That has not been mended.
+
 ## Not done
 
-- A whole volume's sample has not been made fast.
+- A place's slots lie together, so a sample touches an eighth of each kilobyte. Slots outermost would be faster.
 - The budgets, spectra and higher moments of w under a wave stay withheld, as does `ww` in `statistics.h5` itself.
 - `status` and `until_converged` know only the planes' verdict.
-- How often these errors cover the mean of several seeds has not been measured.
 - No published table of a travelling wave's stresses by phase was found to compare with.

@@ -1,5 +1,6 @@
 #include "stepping/step_work.hpp"
 
+#include "case/averages.hpp"
 #include "case/terms/traits.hpp"
 #include "pressure/pressure_work.hpp"
 #include "stepping/halo.hpp"
@@ -24,6 +25,11 @@ constexpr double kGhostBytes = std::is_same_v<Real, float> ? 1.0 : 3.8;
 constexpr double kShareOfScalar = 0.4;
 constexpr double kShareOfForces = 0.25;
 constexpr double kShareOfLocalForces = 0.08;
+// A sample of a local average, in either precision, for each field: to read a cell, and to send and
+// keep a place.
+constexpr double kSampledCellSeconds = 4.3e-9;
+constexpr double kSampledPlaceSeconds = 33e-9;
+constexpr double kSampledPlaceBytes = 38;
 
 Box largest_block(const Grid& grid, const Layout& layout) {
   return {
@@ -70,6 +76,24 @@ double share_of_forces(const Case& settings) {
   return (any_wide ? kShareOfForces : 0) + (local > 0 ? kShareOfLocalForces : 0);
 }
 
+// By a case's local averages, in a step on average.
+struct Sampled {
+  double cells = 0;
+  double places = 0;
+};
+
+Sampled sampled_in(const Box& block, const Case& settings) {
+  Sampled sampled;
+  for (const AverageSettings& average : local_averages_of(settings)) {
+    const double planes =
+        static_cast<double>(average.heights.size()) / settings.statistics.every_steps;
+    sampled.cells += planes * block.z.size() * block.x.size();
+    sampled.places += planes * (average.keeps_z ? block.z.size() : 1) *
+                      (average.keeps_x || average.wavenumber != 0 ? block.x.size() : 1);
+  }
+  return sampled;
+}
+
 template <class Real>
 StepWork work_in(const Case& settings, const Layout& layout) {
   const Box block = largest_block(settings.grid, layout);
@@ -99,10 +123,14 @@ StepWork work_in(const Case& settings, const Layout& layout) {
   const double sweep = effort * stages * cells_swept(block, depth, kVectorValues<Real>) *
                        (ny * kStageSeconds + joined.count * kJoinedSeconds);
   const double projection = points * kProjectionSeconds + ghosts * kGhostSeconds;
+  const Sampled sampled = sampled_in(block, settings);
+  const double averages =
+      fields * (sampled.cells * kSampledCellSeconds + sampled.places * kSampledPlaceSeconds);
   return {.arithmetic_seconds = kShareOfTime<Real> * (sweep + solves * projection) +
-                                solves * solve.arithmetic_seconds,
+                                solves * solve.arithmetic_seconds + averages,
           .bytes = solves * (ghosts * kGhostBytes<Real> +
-                             sums * totals_sent(settings) * sizeof(double) + solve.bytes),
+                             sums * totals_sent(settings) * sizeof(double) + solve.bytes) +
+                   in_x * fields * sampled.places * kSampledPlaceBytes,
           .messages = solves * (2 * neighbours + sums + solve.messages),
           .exchanges = solves * (std::min(neighbours, 1.0) + solve.exchanges),
           .memory_bytes = sizeof(Real) * (arrays * Field<Real>::values_for(block) +

@@ -18,6 +18,37 @@ void add_scaled(double* __restrict to, double factor, const double* __restrict f
   for (Index n = 0; n < count; ++n) to[n] += factor * from[n];
 }
 
+// The stretches of one row that go into another. A range of columns that is shifted round the
+// periodic box meets another in two at the most.
+class Runs {
+ public:
+  void append(Index to, Index from, Index count) {
+    const auto goes_on = [&](const Run& run) {
+      return run.to + run.count == to && run.from + run.count == from;
+    };
+    if (size_ == 0 || !goes_on(runs_.at(size_ - 1))) runs_.at(size_++) = {to, from, 0};
+    runs_.at(size_ - 1).count += count;
+  }
+  void add(double* to, double factor, const double* from) const {
+    for (const Run& run : runs_) add_scaled(to + run.to, factor, from + run.from, run.count);
+  }
+
+ private:
+  struct Run {
+    Index to, from, count;
+  };
+  std::array<Run, 2> runs_{};
+  std::size_t size_ = 0;
+};
+
+// Neighbouring places' records lie too far apart for the processor to foresee them.
+constexpr Index kPlacesAhead = 6;
+void fetch(const double* values, Index count) {
+  constexpr Index kValuesInCacheLine = 8;
+  for (Index n = 0; n < count; n += kValuesInCacheLine) __builtin_prefetch(values + n, 1);
+  __builtin_prefetch(values + count - 1, 1);
+}
+
 Box at_heights(Box box, Range heights) {
   box.y = box.y.intersect(heights);
   return box;
@@ -152,28 +183,29 @@ void LocalSampler::read_plane(const Flow& flow, double mean_pressure, Index j,
   }
 }
 
-// A message runs over the heights, the columns that the sender reaches, and the rows.
+// A message runs over the heights, the rows, and the columns that the sender reaches.
 void LocalSampler::send_along_x(const View& cells, const Shift& shift) {
   const Range own = columns_at(team_.x_place());
   send_to_each(along_x_, [&](Index member) {
     const Box wanted =
         at_heights(lines_of(team_.layout.rank(member, team_.z_place())), cells.box.y);
-    Index in_plane = 0;
-    for (Index m = wanted.x.begin; m < wanted.x.end; ++m)
-      in_plane += reaches(own, shift, m) ? wanted.z.size() * values_ : 0;
+    std::array<Runs, kMostNodes> of_nodes;
+    Index in_row = 0;
+    for (Index m = wanted.x.begin; m < wanted.x.end; ++m) {
+      if (!reaches(own, shift, m)) continue;
+      for (Index node = 0; node < shift.nodes; ++node)
+        if (const Index i = wrap(m + shift.first + node, columns_); own.contains(i))
+          of_nodes.at(node).append(in_row, (i - own.begin) * values_, values_);
+      in_row += values_;
+    }
+    const Index in_plane = wanted.z.size() * in_row;
     Message message = team_.mesh.allocate_doubles(wanted.y.size() * in_plane);
     team_.threads.for_each(in_plane > 0 ? wanted.y.size() : 0, [&](Index n, int) {
       double* to = message.doubles().data() + n * in_plane;
-      std::fill_n(to, in_plane, 0.0);
-      for (Index m = wanted.x.begin; m < wanted.x.end; ++m) {
-        if (!reaches(own, shift, m)) continue;
-        for (Index node = 0; node < shift.nodes; ++node) {
-          const Index i = wrap(m + shift.first + node, columns_);
-          for (Index row = 0; row < wanted.z.size() && own.contains(i); ++row)
-            add_scaled(to + row * values_, shift.weights[node],
-                       &cells(wanted.y.begin + n, wanted.z.begin + row, i * values_), values_);
-        }
-        to += wanted.z.size() * values_;
+      for (Index k = wanted.z.begin; k < wanted.z.end; ++k, to += in_row) {
+        std::fill_n(to, in_row, 0.0);
+        for (Index node = 0; node < shift.nodes; ++node)
+          of_nodes.at(node).add(to, shift.weights.at(node), cells.line(wanted.y.begin + n, k));
       }
     });
     return message;
@@ -185,12 +217,16 @@ void LocalSampler::receive_along_x(const Box& places, const View& lines, const S
   team_.threads.for_each(places.y.size(), [&](Index n, int) {
     for (Index member = 0; member < along_x_.size(); ++member) {
       const std::span<const double> message = received_[member].doubles();
-      const double* from = message.data() + n * std::ssize(message) / places.y.size();
-      for (Index m = places.x.begin; m < places.x.end && !message.empty(); ++m) {
-        if (!reaches(columns_at(member), shift, m)) continue;
-        for (Index k = places.z.begin; k < places.z.end; ++k, from += values_)
-          add_scaled(&lines(places.y.begin + n, k, m * values_), 1, from, values_);
-      }
+      if (message.empty()) continue;
+      Runs runs;
+      Index in_row = 0;
+      for (Index m = places.x.begin; m < places.x.end; ++m)
+        if (reaches(columns_at(member), shift, m))
+          runs.append((m - places.x.begin) * values_, std::exchange(in_row, in_row + values_),
+                      values_);
+      const double* from = message.data() + n * places.z.size() * in_row;
+      for (Index k = places.z.begin; k < places.z.end; ++k, from += in_row)
+        runs.add(lines.line(places.y.begin + n, k), 1, from);
     }
   });
   received_.clear();
@@ -233,29 +269,37 @@ void LocalSampler::keep(const View& lines, Index j, double time, Index slot, dou
       static_cast<double>(columns_ * shape_.places.z.size());  // in each of `lines`
   const double first_x = wanted.keeps_x ? 0 : terms::distance_travelled(settings_, time);
   const double of_time = std::fmod(time, wanted.period) / wanted.period;
-  for (Index m = lines.box.x.begin / values_; m < lines.box.x.end / values_; ++m) {
+  struct Entry {
+    Index first;  // of its record, in a place's sums
+    std::array<double, 2 * kTermsOfParabola - 1> powers;
+  };
+  const auto entry_at = [&](Index m) {
     const double x = first_x + (static_cast<double>(m) + 0.5) * grid.dx();
     const double exact = static_cast<double>(wanted.phases) *
                          (of_time - wanted.wavenumber * x / (2 * std::numbers::pi));
     const double nearest = std::round(exact);
-    std::array<double, 2 * kTermsOfParabola - 1> powers{weight};
-    for (std::size_t n = 1; n < powers.size(); ++n)
-      powers[n] = powers[n - 1] * 2 * (exact - nearest);
-    const Index first =
-        (wanted.keeps_x ? m * shape_.width : 0) +
-        (slot * wanted.phases + wrap(static_cast<Index>(nearest), wanted.phases)) * shape_.record;
-
-    for (Index k = kept_.z.begin; k < kept_.z.end; ++k) {
+    const Index phase = wrap(static_cast<Index>(nearest), wanted.phases);
+    Entry entry{(slot * wanted.phases + phase) * shape_.record, {weight}};
+    for (std::size_t n = 1; n < entry.powers.size(); ++n)
+      entry.powers[n] = entry.powers[n - 1] * 2 * (exact - nearest);
+    return entry;
+  };
+  const Range columns{lines.box.x.begin / values_, lines.box.x.end / values_};
+  const Index stride = wanted.keeps_x ? shape_.width : 0;
+  Entry entry = entry_at(0);
+  for (Index k = kept_.z.begin; k < kept_.z.end; ++k)
+    for (Index m = columns.begin; m < columns.end; ++m) {
+      if (wanted.wavenumber != 0) entry = entry_at(m);
       const double* from = &lines(j, k, m * values_);
-      double* record = &all(j, k, first);
+      double* record = &all(j, k, m * stride + entry.first);
+      if (m + kPlacesAhead < columns.end) fetch(record + kPlacesAhead * stride, shape_.record);
       change(j, std::span(record, shape_.record), [&] {
         for (Index n = 0; n < shape_.terms; ++n)
-          add_scaled(record + n * shape_.signals, powers[n], from, shape_.signals);
+          add_scaled(record + n * shape_.signals, entry.powers[n], from, shape_.signals);
         add_scaled(record + shape_.first_product, weight, from + shape_.signals, shape_.products);
-        add_scaled(record + shape_.first_power, cells, powers.data(), 2 * shape_.terms - 1);
+        add_scaled(record + shape_.first_power, cells, entry.powers.data(), 2 * shape_.terms - 1);
       });
     }
-  }
 }
 
 void LocalSampler::join_pairs() {
