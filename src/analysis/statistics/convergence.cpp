@@ -9,6 +9,7 @@
 #include "analysis/statistics/course.hpp"
 #include "analysis/statistics/own_heights.hpp"
 #include "analysis/statistics/plumes.hpp"
+#include "analysis/statistics/pulse.hpp"
 #include "analysis/statistics/walls.hpp"
 #include "analysis/statistics/withheld.hpp"
 #include "base/json.hpp"
@@ -77,11 +78,9 @@ class Judge {
       weights_.push_back(window.weight);
     }
     if (places_.empty()) return {.verdict = "Not converged: there are no samples yet."};
-    std::vector<WindowTotals> totals;
-    totals.reserve(places_.size());
-    for (const Index place : places_) totals.push_back(own_.totals(place, windows_.all[place]));
-    sum_(values_of(std::span(totals)));
-    course_ = Course(settings_, weights_, std::move(totals));
+    totals_.reserve(places_.size());
+    for (const Index place : places_) totals_.push_back(own_.totals(place, windows_.all[place]));
+    sum_(values_of(std::span(totals_)));
 
     average_from(0);
     const bool may_cut = !span.from && !settings_.statistics.start_time;
@@ -143,6 +142,8 @@ class Judge {
     kept_ = {first, std::ssize(places_)};
     found_.windows = {places_[first], places_.back() + 1};
     found_.total = windows_.total(found_.windows);
+    course_ =
+        Course(settings_, weights_, without_pulse(totals_, settings_, windows_, places_, kept_));
     stress_ = stress_along_mean();
     found_.friction_velocity = std::sqrt(stress_.mean(kept_));
     found_.re_tau = found_.friction_velocity / settings_.flow.viscosity;
@@ -256,9 +257,7 @@ class Judge {
     // The bulk velocity remembers for longer than a batch lasts, so its own batches would give half
     // of its error. Its ratio to the friction velocity forgets quickly, and has the same error.
     const auto bulk = [&](Range left_out) {
-      return (course_.free_bulks.front().series.mean(kept_, left_out) -
-              mean_wall_velocity(settings_)[0]) /
-             friction(left_out);
+      return course_.free_bulks.front().series.mean(kept_, left_out) / friction(left_out);
     };
     const auto error_from = [&](Index count, const auto& estimate) {
       std::vector<double> estimates(count);
@@ -374,6 +373,7 @@ class Judge {
   // Of the windows that have samples within the span.
   std::vector<Index> places_;
   std::vector<double> weights_;
+  std::vector<WindowTotals> totals_;
   Range kept_;  // among those
   Course course_;
   Series stress_;

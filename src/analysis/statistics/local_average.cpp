@@ -111,11 +111,10 @@ LocalAverage::LocalAverage(const Case& settings, Index number, const Windows& wi
 
 bool LocalAverage::evaluate(const double* record, double* quantities) const {
   const double weight = record[shape_.first_power];
-  if (!(weight > 0)) {
-    std::fill_n(quantities, quantities_.size(), kUnknown);
-    return false;
-  }
+  std::fill_n(quantities, quantities_.size(), kUnknown);
+  if (!(weight > 0)) return false;
   const Basis basis(record + shape_.first_power, shape_.terms);
+  if (!basis.reaches_middle) return false;
   std::array<Parabola, kMostSignals> fits{};  // each signal's part along each of the basis's terms
   for (Index signal = 0; signal < shape_.signals; ++signal) {
     double mean = 0;
@@ -139,7 +138,7 @@ bool LocalAverage::evaluate(const double* record, double* quantities) const {
     // Rounding and interpolation can leave a steady flow's variance just below zero.
     *quantities++ = a == b ? std::max(rest, 0.0) : rest;
   }
-  return basis.reaches_middle;
+  return true;
 }
 
 bool LocalAverage::evaluate(const double* place, Range left_out, std::vector<double>& into) {
@@ -213,7 +212,8 @@ std::string LocalAverage::fault() const {
     return fmt::format("its sums are kept for {} windows at a time, and the span holds fewer",
                        shape_.windows_in_slot);
   if (!covers_phases_)
-    return "the samples do not cover every phase; run for longer, or sample more often";
+    return "the samples do not cover every phase; run for longer, sample more often, or shorten "
+           "the step";
   if (batches_.empty()) return "it is too short for error bars";
   if (!whole_.converged) return "the statistics of the whole planes have not converged";
   const double excess = largest_error() / kMostError;

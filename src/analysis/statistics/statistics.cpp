@@ -5,6 +5,7 @@
 
 #include "analysis/statistics/bulky_quantities.hpp"
 #include "analysis/statistics/scalar_quantities.hpp"
+#include "analysis/statistics/wall_quantities.hpp"
 #include "analysis/statistics/walls.hpp"
 #include "analysis/statistics/withheld.hpp"
 #include "case/scales.hpp"
@@ -80,7 +81,7 @@ Statistics::Statistics(const Case& settings, Windows windows, ArraySource& array
       windows_.push_back(stored_.all[place]);
     }
 
-  quantities_ = quantities_of(average({0, std::ssize(places_)}), settings);
+  quantities_ = quantities_of(average({0, std::ssize(places_)}), with_wind_of(total(), settings));
   for (Quantity& quantity : quantities_) {
     quantity.errors.assign(quantity.values.size(), kUnknown);
     if (places_.empty()) quantity.values = quantity.errors;
@@ -182,14 +183,15 @@ void Statistics::add_swing(std::optional<Phasor> known, Averages& averages) cons
 void Statistics::estimate_errors() {
   const Range all{0, std::ssize(windows_)};
   const Index batches = convergence_.batches;
+  const Case averaged = with_wind_of(total(), settings_);
   std::vector<std::vector<Quantity>> partial(batches);
   for (Index batch = 0; batch < batches; ++batch)
-    partial[batch] = quantities_of(average(all, all.part(batch, batches)), settings_);
+    partial[batch] = quantities_of(average(all, all.part(batch, batches)), averaged);
 
   // A statistic that began after the others, or is rare, may lack samples in some batches.
   std::vector<std::vector<Quantity>> alone(batches);
   for (Index batch = 0; batch < batches; ++batch)
-    alone[batch] = quantities_of(average(all.part(batch, batches)), settings_);
+    alone[batch] = quantities_of(average(all.part(batch, batches)), averaged);
 
   std::vector<double> estimates(batches);
   for (Index batch = 0; batch < batches; ++batch)
@@ -260,7 +262,8 @@ void Statistics::add_bulky(ArraySource& arrays) {
 }
 
 std::vector<Quantity> Statistics::quantities_of_window(Index window) const {
-  std::vector<Quantity> quantities = quantities_of(average({window, window + 1}), settings_);
+  std::vector<Quantity> quantities =
+      quantities_of(average({window, window + 1}), with_wind_of(windows_[window], settings_));
   withhold_spoilt(quantities);
   return quantities;
 }

@@ -26,6 +26,16 @@ double veer_of(InPlane direction, const Case& settings) {
          std::atan2(x * direction[1] - z * direction[0], x * direction[0] + z * direction[1]);
 }
 
+Case with_wind_of(const Window& span, Case settings) {
+  const auto mean = [&](const Polyline& line) {
+    return span.last_time > span.first_time ? line.mean(span.first_time, span.last_time)
+                                            : line.at(span.last_time);
+  };
+  if (const auto& wind = drives_of(settings).wind)
+    settings.flow.geostrophic_wind = {mean(wind->front()), mean(wind->back())};
+  return settings;
+}
+
 void add_wall_quantities(const Averages& averages, const Case& settings,
                          std::vector<Quantity>& quantities) {
   const std::array<InPlane, 2> steady = steady_stresses(averages, settings);

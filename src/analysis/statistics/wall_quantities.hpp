@@ -2,6 +2,7 @@
 #pragma once
 
 #include "analysis/statistics/profiles.hpp"
+#include "analysis/statistics/windows.hpp"
 
 namespace millrace::inline analysis {
 
@@ -18,5 +19,7 @@ void add_wall_quantities(const Averages& averages, const Case& settings,
 
 // From the x axis, or from the geostrophic wind, towards z. In degrees.
 double veer_of(InPlane direction, const Case& settings);
+// For that. A geostrophic wind that changes gets its mean over the span.
+Case with_wind_of(const Window& span, Case settings);
 
 }  // namespace millrace::inline analysis

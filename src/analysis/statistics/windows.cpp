@@ -7,6 +7,7 @@
 #include "base/checksum_of.hpp"
 #include "base/json.hpp"
 #include "base/wrong_bits.hpp"
+#include "case/averages.hpp"
 #include "case/scales.hpp"
 #include "grid/view_sums.hpp"
 
@@ -30,6 +31,17 @@ Phasor sum_of_phases(const Case& settings, double first, double spacing, double 
                           : 0;
   return size != 0 ? size * phase_of_cycle(settings, first + (count - 1) * spacing / 2)
                    : count * phase_of_cycle(settings, first);
+}
+
+bool has_average_by_phase(const Case& settings) {
+  return std::ranges::any_of(local_averages_of(settings),
+                             [](const AverageSettings& average) { return average.phases > 1; });
+}
+
+// A place in that run of steps. The golden ratio spreads these evenly, and never repeats them.
+Index scattered_place(Index run, Index length) {
+  const double part = std::fmod(static_cast<double>(run) * std::numbers::phi, 1.0);
+  return static_cast<Index>(part * static_cast<double>(length));
 }
 
 }  // namespace
@@ -95,8 +107,15 @@ void Windows::join_pairs() {
 
 bool Windows::samples_step(const Case& settings, Step step, double time, double weight) {
   const Index every = settings.statistics.every_steps, place = step.value % every;
-  if (!period_of_cycle(settings)) return place == 0;
+  // Evenly spaced samples may meet only a few phases, and still have no lean to steer by.
+  const bool scatters = has_average_by_phase(settings);
+  if (scatters) {
+    if (place == 0) steps.is_waiting = true;
+    if (!steps.is_steered && place < scattered_place(step.value / every, every)) return false;
+  }
+  if (!period_of_cycle(settings)) return std::exchange(steps.is_waiting, false) || place == 0;
   if (!steps.picks(settings, {place, every, time, weight, weight})) return false;
+  if (scatters) steps.is_steered = false;  // and so only while the lean lasts
   if (const Window so_far = total(); so_far.samples > 0) {
     const double usual = so_far.weight / static_cast<double>(so_far.samples);
     steps.steer_if_leaning_beyond(

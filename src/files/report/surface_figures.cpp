@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "analysis/statistics/scalar_quantities.hpp"
+#include "analysis/statistics/wall_quantities.hpp"
 #include "analysis/statistics/walls.hpp"
 #include "files/export/labels.hpp"
 
@@ -51,10 +52,13 @@ class SurfaceFigures {
     if (veer == nullptr || !has_cross_flow(settings_)) return;
     add("Veer", "veer (degrees)", {curve("veer", heights_, veer->values, veer->errors)});
     Values u = statistics_.find("u_mean")->values, w = statistics_.find("moments/w_mean")->values;
-    u.insert(u.begin(), settings_.walls.bottom_velocity[0]);
-    w.insert(w.begin(), settings_.walls.bottom_velocity[1]);
+    const Window& span = statistics_.total();
+    const Case averaged =
+        with_wind_of(span, with_walls_shifted(settings_, span.mean_wall_shifts()));
+    u.insert(u.begin(), averaged.walls.bottom_velocity[0]);
+    w.insert(w.begin(), averaged.walls.bottom_velocity[1]);
     std::vector<Json> series{curve("mean velocity", u, w)};
-    if (const auto wind = settings_.flow.geostrophic_wind)
+    if (const auto wind = averaged.flow.geostrophic_wind)
       series.push_back(guide("geostrophic wind", {0, (*wind)[0]}, {0, (*wind)[1]}));
     figures_.push_back(figure("Hodograph", linear(with_units("u", {1, 0}, settings_)),
                               linear(with_units("w", {1, 0}, settings_)), series));

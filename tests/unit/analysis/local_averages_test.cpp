@@ -51,9 +51,12 @@ Case with_every_average(std::string_view more = "") {
 // With the variance of their means along the kept axes, they are the planes' own statistics. Those
 // of a scalar are about each instant's mean, and so agree only for one sample. Their p lags.
 TEST(LocalAverages, AddUpToThoseOfWholePlanes) {
-  for (const auto& [mixed, steps] : {std::pair{false, 1}, {false, 30}, {true, 1}, {true, 30}}) {
+  for (int trial = 0; trial < 6; ++trial) {
+    const bool mixed = trial % 2 == 1, at_rest = trial < 2;
+    const Index steps = trial < 4 ? 1 : 30;
     Case settings = with_every_average(mixed ? "[solver]\nprecision = 'mixed'" : "");
     settings.walls.oscillation.reset();
+    if (at_rest) settings.flow.frame_velocity = 0;
     const double tolerance = mixed ? 1e-7 : 1e-9;
     const MemorySave save =
         last_save(settings, {.last_step = steps, .scheme = Scheme::rk3_one_solve});
@@ -79,10 +82,10 @@ TEST(LocalAverages, AddUpToThoseOfWholePlanes) {
         EXPECT_NEAR(mean(j, "p_mean"), values(planes, "moments/p_mean")[j], 1e-3);
         // Interpolation along x leaves some variances of one sample negative, and those are cut
         // off.
-        if (number == 1 && steps > 1) expect_sum("ww", "w_mean", "w_mean");
+        if (number == 1 && (steps > 1 || at_rest)) expect_sum("ww", "w_mean", "w_mean");
         if (number == 2) expect_sum("uu", "u_mean", "u_mean");
         if (steps > 1) continue;
-        if (number == 2) expect_sum(heat + "variance", heat + "mean", heat + "mean");
+        if (number == 2 || at_rest) expect_sum(heat + "variance", heat + "mean", heat + "mean");
         expect_sum(heat + "flux_x", heat + "mean", "u_mean");
       }
     }
@@ -152,6 +155,52 @@ TEST(LocalAverages, SayWhenAPhaseHasNoSample) {
   EXPECT_THAT(local.average.verdict(), HasSubstr("do not cover every phase"));
 }
 
+// Womersley's flow, whose bulk velocity swings by seven times its mean of 0.1.
+Case pulsating(std::string_view step, std::string_view averages) {
+  return parse_case(fmt::format(R"(
+    grid = {{ size = [8, 2, 8], cells = [4, 16, 4] }}
+    flow = {{ viscosity = 0.1, pressure_gradient = 0.03, pulsation = {{ amplitude = 1, period = 5 }} }}
+    initial.kind = "laminar"
+    time = {{ steps = 1, dt = {} }}
+    statistics = {{ start_time = 60, averages = [{}] }})",
+                                step, averages),
+                    "pulsating.toml");
+}
+
+// Every tenth step would meet only ten phases.
+TEST(LocalAverages, CoverEveryPhaseThoughTheStepDividesThePeriod) {
+  Case settings = pulsating("0.05", "{ phases = 16 }");
+  const Averaged sparse(settings, last_save(settings, {.last_step = 3200}), 0);
+  settings.statistics.every_steps = 1;
+  const Averaged dense(settings, last_save(settings, {.last_step = 1600}), 0);
+  for (Index phase = 0; phase < 16; ++phase)
+    EXPECT_NEAR(sparse.of("u_mean", phase)(8, 0, 0), dense.of("u_mean", phase)(8, 0, 0), 1e-3);
+
+  settings.statistics.every_steps = 10;
+  settings.own.edit<Drives>() = {};
+  const Averaged steady(settings, last_save(settings, {.last_step = 3200}), 0);
+  for (Index phase = 0; phase < 16; ++phase)
+    EXPECT_NEAR(steady.of("u_mean", phase)(8, 0, 0), 0.15, 1e-3);
+}
+
+// A period has 20 steps, and the only one near the phase 1 of 16 is well off its middle.
+TEST(LocalAverages, GiveNoMeanOfAnotherPhase) {
+  Case settings = pulsating("0.25", "{ phases = 16 }");
+  settings.statistics.every_steps = 1;
+  const Averaged local(settings, last_save(settings, {.last_step = 400}), 0);
+  EXPECT_FALSE(std::isnan(local.of("u_mean", 0)(8, 0, 0)));
+  EXPECT_TRUE(std::isnan(local.of("u_mean", 1)(8, 0, 0)));
+}
+
+TEST(Pulsations, AreNeitherAnErrorNorADrift) {
+  const Case settings = pulsating("0.13", "");
+  const Convergence found =
+      last_save(settings, {.last_step = 2000}).statistics(settings).convergence();
+  EXPECT_TRUE(found.converged) << found.verdict;
+  EXPECT_NEAR(found.friction_velocity, std::sqrt(0.03), 1e-4);
+  EXPECT_LT(found.friction_error.value(), 1e-3);
+}
+
 TEST(LocalAverages, AreRefusedWithTheCause) {
   const auto expect_refusal = [](std::string_view keys, const char* cause) {
     EXPECT_THAT([&] { small_channel(fmt::format("[[statistics.averages]]\n{}", keys)); },
@@ -190,6 +239,40 @@ TEST(ChangingWalls, HaveTheStressOfTheirVelocityWhileTheyAreAveraged) {
   EXPECT_NEAR(late.friction_velocity(), std::sqrt(2.5), 1e-9);
   EXPECT_LT(late.convergence().stress_balance_error.value(), 1e-9);
   EXPECT_THAT(save.statistics(settings).convergence().verdict, HasSubstr("the drive changes"));
+}
+
+TEST(ChangingWinds, GiveTheVeerFromTheWindWhileItIsAveraged) {
+  const auto veer = [](std::string_view wind, const std::string& name) {
+    const Case settings = parse_case(fmt::format(R"(
+      grid = {{ size = [8, 1, 8], cells = [4, 8, 4] }}
+      walls.top = "free-slip"
+      flow = {{ viscosity = 0.5, rotation = [0, 1, 0], geostrophic_wind = {} }}
+      initial.kind = "laminar"
+      time = {{ steps = 1, dt = 0.1 }}
+      statistics.start_time = 20)",
+                                                 wind),
+                                     "ekman.toml");
+    return values(last_save(settings, {.last_step = 250}).statistics(settings), name)[0];
+  };
+  for (const char* name : {"walls/veer", "moments/veer"})
+    EXPECT_NEAR(veer("[[0, [1, 0]], [1, [0, 1]]]", name), veer("[0, 1]", name), 1e-6);
+}
+
+TEST(SlidingWalls, LeaveTheErrorOfAFreeBulkVelocityAsItIs) {
+  const auto error = [](double speed) {
+    const Case settings = parse_case(fmt::format(R"(
+      grid = {{ size = [8, 1, 8], cells = [4, 8, 4] }}
+      walls = {{ top = "free-slip", bottom_velocity = [{}, 0] }}
+      flow = {{ viscosity = 0.1, pressure_gradient = [[0, 0.3], [1, 0.6]] }}
+      initial.kind = "laminar"
+      time = {{ steps = 1, dt = 0.1 }}
+      statistics = {{ start_time = 2, window = 1 }})",
+                                                 speed),
+                                     "belt.toml");
+    const MemorySave save = last_save(settings, {.last_step = 400});
+    return save.statistics(settings).convergence().bulk_error.value();
+  };
+  EXPECT_NEAR(error(-3), error(0), 1e-9);
 }
 
 }  // namespace
