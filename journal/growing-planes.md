@@ -81,5 +81,5 @@ Growth first assumed that nobody else writes to the file. [That lost data in fou
 
 ## Left
 
-The probes' files are still written anew, `probes.csv` above all. A file of 0.3.0 is copied once more, as its first records
+The probes' files now grow in the same way. A file of 0.3.0 is copied once more, as its first records
 are added.

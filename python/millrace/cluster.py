@@ -133,17 +133,15 @@ class Job:
         self.cluster.wait([self], timeout)
         return self
 
-    def export(
-        self,
-        out: StrPath,
-        *,
-        fields: bool = True,
-        aligned: bool = False,
-        from_time: float | None = None,
-        to_time: float | None = None,
-    ) -> Results:
-        self._call("export", export_options(out, fields, aligned, from_time, to_time))
+    def export(self, out: StrPath, **choices: Any) -> Results:
+        """With the choices that `results.export_options` takes."""
+        self._call("export", export_options(out, **choices))
         return Results(out)
+
+    def archive(self, out: StrPath, *, keep: bool = False, aligned: bool = False) -> Results:
+        """Moves its snapshots and records into a folder within `out`, until the job ends."""
+        self._call("archive", options(out=out, keep=keep, aligned=aligned))
+        return Results(os.path.join(out, f"job-{self.id}-{self.status()['submitted']:.0f}"))
 
     def pause(self) -> None:
         self._call("pause", [])

@@ -31,7 +31,8 @@ COLUMNS = {
 
 def with_instants_labelled(field: xr.Dataset) -> xr.Dataset:
     """A field's time and step are attributes of its file, and its folder may have no summary."""
-    return with_columns_labelled(field, {"units": {"velocity": field.u.attrs.get("units", "U")}})
+    units = [field[name].attrs.get("units", "U") for name in "uvwp" if name in field] + ["U"]
+    return with_columns_labelled(field, {"units": {"velocity": units[0].removesuffix("^2")}})
 
 
 def with_columns_labelled(dataset: xr.Dataset, summary: Mapping[str, Any]) -> xr.Dataset:

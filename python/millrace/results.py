@@ -103,6 +103,10 @@ class Results:
         """`name` is a file's in the folder `planes`, such as "y_1"."""
         return with_coordinates(open_file(self.folder / "planes" / f"{name}.h5"), "step", "x_shift")
 
+    def boxes(self, name: str = "box_1") -> xr.Dataset:
+        """`name` is a file's in the folder `boxes`."""
+        return with_coordinates(open_file(self.folder / "boxes" / f"{name}.h5"), "step")
+
     def probes(self, number: int = 1) -> xr.Dataset:
         """If the job's probes were changed, 2 gives those of `probes_2.h5`, and so on."""
         name = "probes.h5" if number == 1 else f"probes_{number}.h5"
@@ -112,18 +116,9 @@ class Results:
         """Each turbine's thrust, power and velocity against `time`, and their means."""
         return with_coordinates(open_file(self.folder / "turbines.h5"), "step", "x", "y", "z")
 
-    def export(
-        self,
-        out: StrPath,
-        *,
-        fields: bool = True,
-        aligned: bool = False,
-        from_time: float | None = None,
-        to_time: float | None = None,
-    ) -> Results:
-        """Exports the results of a `run` again, from the saves in its folder."""
-        flags = export_options(out, fields, aligned, from_time, to_time)
-        call("export", flags, self.folder)
+    def export(self, out: StrPath, **choices: Any) -> Results:
+        """Exports the results of a `run` again, with the choices that `export_options` takes."""
+        call("export", export_options(out, **choices), self.folder)
         return Results(out)
 
     def _snapshot(self, step: int) -> Path:
@@ -147,10 +142,31 @@ def as_branch(group: xr.Dataset, heights: int) -> xr.Dataset:
 
 
 def export_options(
-    out: StrPath, fields: bool, aligned: bool, from_time: float | None, to_time: float | None
+    out: StrPath,
+    *,
+    fields: bool = True,
+    aligned: bool = False,
+    from_time: float | None = None,
+    to_time: float | None = None,
+    variables: str | Iterable[str] | None = None,
+    precision: str | None = None,
+    chunked: bool = False,
+    compress: bool = False,
+    box: str | None = None,
+    stride: int | Iterable[int] | None = None,
+    part: str | None = None,
 ) -> list[str]:
+    """Each is the option of `millrace export` with that name."""
     return options(
-        out=out, no_fields=not fields, aligned=aligned, from_time=from_time, to_time=to_time)
+        out=out, no_fields=not fields, aligned=aligned, from_time=from_time, to_time=to_time,
+        variables=with_commas(variables), precision=precision, chunked=chunked, compress=compress,
+        box=box, stride=with_commas(stride), part=part)
+
+
+def with_commas(values: object) -> object:
+    if isinstance(values, str) or not isinstance(values, Iterable):
+        return values
+    return ",".join(map(str, values))
 
 
 def open_file(path: Path, group: str | None = None) -> xr.Dataset:

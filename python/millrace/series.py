@@ -23,17 +23,17 @@ OWN_ATTRIBUTES = ("time", "step", "identity")
 class Stacked(xr.backends.BackendArray):
     """One variable of several files, with the file as its first axis."""
 
-    def __init__(self, paths: Sequence[Path], name: str, shape: tuple[int, ...]) -> None:
-        self.paths, self.name = paths, name
-        self.shape = (len(paths), *shape)
-        self.dtype = np.dtype("f8")
+    def __init__(self, paths: Sequence[Path], own: xr.DataArray) -> None:
+        self.paths, self.name = paths, str(own.name)
+        self.shape = (len(paths), *own.shape)
+        self.dtype = own.dtype
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
         return indexing.explicit_indexing_adapter(
             key, self.shape, indexing.IndexingSupport.BASIC, self.read)
 
-    def read(self, key: tuple[Any, ...]) -> NDArray[np.float64]:
-        values = np.empty(np.broadcast_to(0, self.shape)[key].shape)
+    def read(self, key: tuple[Any, ...]) -> NDArray[Any]:
+        values = np.empty(np.broadcast_to(0, self.shape)[key].shape, self.dtype)
         for place, number in np.ndenumerate(np.arange(len(self.paths))[key[0]]):
             with h5py.File(self.paths[number], "r") as file:
                 values[place] = read_from(file, self.name, key[1:])
@@ -61,7 +61,7 @@ def stacked(paths: Sequence[Path], own: xr.DataArray) -> Any:
     # xarray has no annotations for these two.
     variable: Any = xr.Variable
     lazy: Any = indexing.LazilyIndexedArray
-    return variable(("time", *own.dims), lazy(Stacked(paths, str(own.name), own.shape)), own.attrs)
+    return variable(("time", *own.dims), lazy(Stacked(paths, own)), own.attrs)
 
 
 def open_series(paths: Sequence[Path], first: xr.Dataset) -> xr.Dataset:

@@ -139,8 +139,13 @@ struct CheckpointSettings {
   bool operator==(const CheckpointSettings&) const = default;
 };
 
+// What a plane or a box can hold besides the flow's variables.
+inline constexpr std::array<std::string_view, 6> kDerivedNames{
+    "vorticity_x", "vorticity_y", "vorticity_z", "q_criterion", "wall_stress_x", "wall_stress_z"};
+
+// A plane, or a box, which is a plane that lies across no axis.
 struct PlaneSettings {
-  std::string normal;  // "x", "y" or "z"
+  std::string normal;  // "x", "y" or "z"; empty for a box
   double position = 0;
   Index every_steps = 100;
   std::optional<double> every_time;  // in place of `every_steps`
@@ -148,16 +153,28 @@ struct PlaneSettings {
   std::vector<std::string> variables{"u", "v", "w", "p"};
   bool single_precision = false;
   bool aligned = false;  // at its very position in the walls' frame, and at the cells' centres
+  std::vector<std::string> derived;  // some of kDerivedNames, in that order
+  std::array<std::optional<std::array<double, 2>>, 3> ranges;  // in x, y and z
+  std::array<Index, 3> stride{1, 1, 1};
+  std::optional<double> end_time;
 
+  bool is_box() const { return normal.empty(); }
+  // Whether the solvers take its values at its Lattice. It is then aligned too.
+  bool is_on_lattice() const {
+    return is_box() || !derived.empty() || ranges != decltype(ranges){} ||
+           stride != std::array<Index, 3>{1, 1, 1};
+  }
+  bool has_ended_by(double time) const { return end_time && time > with_rounding(*end_time); }
+  Index quantities() const { return std::ssize(variables) + std::ssize(derived); }
   // The doubles that one point of a record takes.
-  Index layers() const { return ceil_div(std::ssize(variables), single_precision ? 2 : 1); }
+  Index layers() const { return ceil_div(quantities(), single_precision ? 2 : 1); }
   bool operator==(const PlaneSettings&) const = default;
 };
 
 struct OutputSettings {
   bool final_field = true;
   std::vector<double> snapshot_times;
-  std::vector<PlaneSettings> planes;
+  std::vector<PlaneSettings> planes;          // and then the boxes
   std::vector<std::array<double, 3>> probes;  // x, y, z in the walls' frame
   Index probe_every_steps = 1;
   std::optional<double> snapshot_interval;

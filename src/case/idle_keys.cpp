@@ -41,10 +41,12 @@ void require_no_idle_keys(const Case& settings) {
 
 void require_no_idle_output(const Case& settings, const OutputSettings& before) {
   const OutputSettings& output = settings.output;
-  for (std::size_t n = 0; n < output.planes.size(); ++n)
-    if (std::ranges::count(before.planes, output.planes[n]) == 0)
-      require_before_end("a plane", fmt::format("output.planes[{}].start_time", n),
-                         output.planes[n].start_time, settings);
+  for (Index planes = 0, boxes = 0; const PlaneSettings& plane : output.planes) {
+    const std::string key = plane.is_box() ? fmt::format("output.boxes[{}].start_time", boxes++)
+                                           : fmt::format("output.planes[{}].start_time", planes++);
+    if (std::ranges::count(before.planes, plane) == 0)
+      require_before_end(plane.is_box() ? "a box" : "a plane", key, plane.start_time, settings);
+  }
   if (!output.snapshot_times.empty() && output.snapshot_times != before.snapshot_times)
     require_before_end("the listed snapshots", "output.snapshot_times",
                        output.snapshot_times.front(), settings, "[0]");

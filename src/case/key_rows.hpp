@@ -46,6 +46,7 @@ InPlane read_velocity(const Entry& entry, std::optional<VelocityInTime>& lines);
     using Settings = Drives;           \
     return OWN_SETTING(table, member); \
   }())
+AllowedRange heights_of(const Grid& grid);
 // Of a layer between the walls.
 double thickness(const Entry& entry, const Case& c);
 
@@ -54,6 +55,8 @@ Key scalars_key();
 KeyTable flow_table();
 // That in averages.cpp.
 Key averages_key();
+// In output_keys.cpp.
+KeyTable output_table();
 
 // Once the grid is read: makes the walls' travelling wave periodic in it, and refuses what does not
 // fit.

@@ -22,11 +22,6 @@ constexpr Index kMostCellsAcross = 1 << 14;
 // In thinner cells, the pressure's rounding errors leave a divergence that is far from negligible.
 constexpr double kThinnestCell = 1e-6;
 
-AllowedRange heights_of(const Grid& grid) {
-  const double top = grid.y_faces.back();
-  return {-1, top, top == 0 ? "a height from -1 to 0" : "a height from -1 to 1"};
-}
-
 // An open channel has the lower half of a closed one's cells.
 template <class FacesOf>
 std::vector<double> faces_for(const Case& c, Index ny, const FacesOf& closed_faces) {
@@ -214,90 +209,6 @@ KeyTable checkpoint_table() {
           }};
 }
 
-double coordinate(const Entry& entry, std::size_t axis, const Grid& grid) {
-  if (axis == 1) return entry.number(heights_of(grid));
-  const double length = axis == 0 ? grid.lx : grid.lz;
-  return entry.number({0, length, fmt::format("from 0 to {} in {}", length, "xyz"[axis])});
-}
-
-void read_snapshot_times(const Entry& entry, Case& c) {
-  auto& times = c.output.snapshot_times = entry.numbers(1000, kNotNegative);
-  std::sort(times.begin(), times.end());
-  times.erase(std::unique(times.begin(), times.end()), times.end());
-}
-
-std::vector<std::string> chosen_variables(const Entry& list, const std::vector<std::string>& all) {
-  std::vector<bool> wanted(all.size());
-  for (const Entry& entry : list.list(all.size()))
-    wanted[entry.choice({all.begin(), all.end()})] = true;
-  std::vector<std::string> chosen;
-  for (std::size_t place = 0; place < all.size(); ++place)
-    if (wanted[place]) chosen.push_back(all[place]);
-  if (chosen.empty()) list.reject("must name at least one variable");
-  return chosen;
-}
-
-double plane_interval(const Entry& entry, const Case& c) {
-  const double interval = entry.number(kPositive), step = expected_dt(c);
-  if (interval < step / 4)
-    entry.reject(fmt::format("is far shorter than a step, which will be about {:.2g}", step));
-  return interval;
-}
-
-void read_planes(const Entry& entry, Case& c) {
-  for (const Entry& table : entry.list(32)) {
-    const Section section(table, case_schema());
-    const std::size_t axis = section.require({{"normal"}, "\"y\""}).choice({"x", "y", "z"});
-    PlaneSettings plane{std::string(1, "xyz"[axis]),
-                        coordinate(section.require({{"position"}, "0.0"}), axis, c.grid)};
-    if (const auto every = section.find("every_steps"))
-      plane.every_steps = every->whole(1, kMostSteps);
-    if (const auto every = section.find("every_time")) plane.every_time = plane_interval(*every, c);
-    if (const auto start = section.find("start_time"))
-      plane.start_time = start->number(kNotNegative);
-    for (const ScalarSettings& scalar : c.scalars) plane.variables.push_back(scalar.name);
-    if (const auto list = section.find("variables"))
-      plane.variables = chosen_variables(*list, plane.variables);
-    if (const auto precision = section.find("precision"))
-      plane.single_precision = precision->choice({"double", "single"}) == 1;
-    if (const auto aligned = section.find("aligned")) plane.aligned = aligned->boolean();
-    c.output.planes.push_back(plane);
-  }
-}
-
-void read_probes(const Entry& entry, Case& c) {
-  for (const Entry& probe : entry.list(1000)) {
-    const auto place = probe.tuple(3, "probes = [[1.0, -0.9, 0.5], [1.0, 0.0, 0.5]]");
-    c.output.probes.push_back({coordinate(place[0], 0, c.grid), coordinate(place[1], 1, c.grid),
-                               coordinate(place[2], 2, c.grid)});
-  }
-}
-
-KeyTable output_table() {
-  const Effect probed{[](const Case& c) { return !c.output.probes.empty(); }, "with probes"};
-  const Effect regular{[](const Case& c) { return c.output.snapshot_interval.has_value(); },
-                       "with snapshot_interval"};
-  return {.name = "output",
-          .keys = {
-              {"final_field", PLAIN(output.final_field, boolean()), kMayChange},
-              {"snapshot_times", {SETTING(output.snapshot_times)}, read_snapshot_times, kMayChange},
-              {"snapshot_interval", PLAIN(output.snapshot_interval, number(kPositive)), kMayChange},
-              {"snapshot_start", PLAIN(output.snapshot_start, number(kNotNegative)), kMayChange,
-               regular},
-              {"planes",
-               {SETTING(output.planes)},
-               read_planes,
-               kMayChange,
-               {},
-               {"normal", "position", "every_steps", "every_time", "start_time", "variables",
-                "precision", "aligned"},
-               {{"every_steps", "every_time"}}},
-              {"probes", {SETTING(output.probes)}, read_probes, kMayChange},
-              {"probe_every_steps", PLAIN(output.probe_every_steps, whole(1, kMostSteps)),
-               kMayChange, probed},
-          }};
-}
-
 void read_layout(const Entry& entry, Case& c) {
   const auto pencils = entry.tuple(2, "[2, 4]");
   const Index in_x = pencils[0].whole(1, kMostWorkers);
@@ -371,6 +282,11 @@ KeyTable solver_table() {
 }
 
 }  // namespace
+
+AllowedRange heights_of(const Grid& grid) {
+  const double top = grid.y_faces.back();
+  return {-1, top, top == 0 ? "a height from -1 to 0" : "a height from -1 to 1"};
+}
 
 const std::vector<KeyTable>& case_tables() {
   static const std::vector<KeyTable> tables = [] {

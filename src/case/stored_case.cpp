@@ -7,6 +7,8 @@
 namespace millrace::inline cases {
 namespace {
 
+constexpr Index kBoxesVersion = 4;
+
 // Version 1, of release 0.1.0, has no such member. Only a case in mixed precision needs version 3,
 // which keeps an earlier release from stepping it in double.
 constexpr Index kCaseVersion = 3;
@@ -52,6 +54,19 @@ bool keep_only_used_additions(Json& stored, const Case& settings) {
   return any;
 }
 
+// Likewise for what version 4 adds to a plane.
+bool keep_only_used_extents(Json& stored, const Case& settings) {
+  bool any = false;
+  for (auto json = stored["output"]["planes"].begin(); const auto& plane : settings.output.planes) {
+    const bool used = plane.is_on_lattice() || plane.end_time;
+    any = any || used;
+    for (const char* member : {"derived", "ranges", "stride", "end_time"})
+      if (!used) json->erase(member);
+    ++json;
+  }
+  return any;
+}
+
 // These only settle how a start is taken, which is done before any solver sees the case. So they
 // need no new version, and a case without them keeps its stored form.
 void drop_unused_start_keys(Json& initial) {
@@ -75,7 +90,7 @@ Index keep_only_used_tables(Json& stored, const Case& settings) {
 }
 
 Index newest_version() {
-  Index version = kCaseVersion;
+  Index version = kBoxesVersion;
   for (const KeyTable& table : case_tables())
     version = std::max(version, table.since_version.value_or(0));
   for_each_setting([&](const Json::json_pointer& /*place*/, const Setting& setting) {
@@ -93,7 +108,7 @@ MILLRACE_JSON_ENUM(Precision, {Precision::full, "double"}, {Precision::mixed, "m
 MILLRACE_JSON(Oscillation, amplitude, period, wavenumber)
 MILLRACE_JSON(ScalarSettings, name, prandtl, values, fluxes, source, buoyancy, noise, initial)
 MILLRACE_JSON(PlaneSettings, normal, position, every_steps, every_time, start_time, variables,
-              single_precision, aligned)
+              single_precision, aligned, derived, ranges, stride, end_time)
 
 void to_json(Json& json, const Case& value) {
   json = Json::object();
@@ -109,6 +124,7 @@ void to_json(Json& json, const Case& value) {
   if (!is_mixed) json["solver"].erase("precision");
   drop_unused_start_keys(json["initial"]);
   if (keep_only_used_additions(json, value)) json["version"] = kCaseVersion;
+  if (keep_only_used_extents(json, value)) json["version"] = kBoxesVersion;
   json["version"] = std::max({keep_only_used_tables(json, value), of_settings, version_of(json)});
 }
 

@@ -140,6 +140,26 @@ Dataset create_growing(const Object& file, const std::string& name, hid_t type,
                         creation);
 }
 
+hid_t type_of(Writer::Numbers numbers) {
+  using enum Writer::Numbers;
+  return numbers == whole ? H5T_STD_I64LE : numbers == single ? H5T_IEEE_F32LE : H5T_IEEE_F64LE;
+}
+
+// A chunk at an edge takes a whole one's room, so they are as even as can be.
+Object creation_for(const Shape& shape, Storage storage) {
+  constexpr Index kLongestEdge = 32;
+  constexpr unsigned kQuickestDeflation = 1;
+  Object creation = undated_creation();
+  if (storage == Storage::contiguous) return creation;
+  std::vector<hsize_t> chunk;
+  for (const Index size : shape) chunk.push_back(ceil_div(size, ceil_div(size, kLongestEdge)));
+  checked(H5Pset_chunk(creation.id(), static_cast<int>(chunk.size()), chunk.data()));
+  if (storage == Storage::chunked) return creation;
+  checked(H5Pset_shuffle(creation.id()));
+  checked(H5Pset_deflate(creation.id(), kQuickestDeflation));
+  return creation;
+}
+
 Shape shape_of(const std::vector<Dataset>& axes) {
   Shape shape;
   for (const Dataset& axis : axes) shape.push_back(axis.shape().front());
@@ -316,6 +336,25 @@ std::vector<double> Dataset::read_all() const {
   return values;
 }
 
+// A bar of chunks at a time, which is whole along all but the first two axes.
+void Dataset::fill_chunks_from(const Dataset& source) const {
+  const Shape sizes = shape();
+  std::vector<hsize_t> chunk(sizes.size());
+  checked(H5Pget_chunk(Object(H5Dget_create_plist(id())).id(), static_cast<int>(chunk.size()),
+                       chunk.data()));
+  const Shape bar(chunk.begin(), chunk.begin() + 2);
+  std::vector<double> values(
+      std::accumulate(sizes.begin() + 2, sizes.end(), bar[0] * bar[1], std::multiplies()));
+  std::vector<Range> part = all_of(sizes);
+  for (Index first = 0; first < sizes[0]; first += bar[0])
+    for (Index second = 0; second < sizes[1]; second += bar[1]) {
+      part[0] = {first, std::min(first + bar[0], sizes[0])};
+      part[1] = {second, std::min(second + bar[1], sizes[1])};
+      source.read(part, values.data());
+      write(part, values.data());
+    }
+}
+
 Index Dataset::offset() const { return checked(static_cast<Index>(H5Dget_offset(id()))); }
 
 bool Dataset::can_grow() const {
@@ -374,13 +413,12 @@ Index Reader::size() const {
 Writer::Writer(const Path& path) : PendingFile(path), Object(create_file(temporary())) {}
 
 Dataset Writer::create_plain(const std::string& name, const Shape& shape, Numbers numbers,
-                             bool grows) const {
-  const hid_t type = numbers == Numbers::whole    ? H5T_STD_I64LE
-                     : numbers == Numbers::single ? H5T_IEEE_F32LE
-                                                  : H5T_IEEE_F64LE;
-  return labelled(grows ? create_growing(*this, name, type, shape)
-                        : create_dataset(*this, name, type, space_of(shape), undated_creation()),
-                  name);
+                             bool grows, Storage storage) const {
+  const hid_t type = type_of(numbers);
+  return labelled(
+      grows ? create_growing(*this, name, type, shape)
+            : create_dataset(*this, name, type, space_of(shape), creation_for(shape, storage)),
+      name);
 }
 
 Dataset Writer::labelled(Dataset dataset, const std::string& name) const {
@@ -397,17 +435,18 @@ Dataset Writer::growing_axis(const std::string& name, std::span<const double> va
   return as_axis(create_plain(name, {std::ssize(values)}, Numbers::real, true), name, values);
 }
 
-Dataset Writer::create(const std::string& name, const std::vector<Dataset>& axes,
-                       Numbers numbers) const {
-  return with_axes(create_plain(name, shape_of(axes), numbers, axes.front().can_grow()), axes);
+Dataset Writer::create(const std::string& name, const std::vector<Dataset>& axes, Numbers numbers,
+                       Storage storage) const {
+  return with_axes(create_plain(name, shape_of(axes), numbers, axes.front().can_grow(), storage),
+                   axes);
 }
 
 // Where HDF5 cannot open a source, it gives the fill value and no error. So the sources are joined
 // in a second dataset, of a type of float that the library refuses to convert. Their own values go
 // straight to the reader's type, and only a fill meets that refusal. The dataset that readers open
-// is a view of it in plain doubles. journal/missing-parts.md has the alternatives.
+// is a view of it in a plain type. journal/missing-parts.md has the alternatives.
 void Writer::create_virtual(const std::string& name, const std::vector<Dataset>& axes,
-                            const std::vector<Source>& sources) const {
+                            const std::vector<Source>& sources, Numbers numbers) const {
   using Limits = std::numeric_limits<double>;
   const Shape shape = shape_of(axes);
   const std::string joined = name + ".joined";
@@ -420,7 +459,7 @@ void Writer::create_virtual(const std::string& name, const std::vector<Dataset>&
   checked(H5DSset_scale(hidden.id(), "This is a netCDF dimension but not a netCDF variable."));
   const Object view = virtual_creation(shape, {{".", joined, all_of(shape)}}, H5T_NATIVE_DOUBLE,
                                        Limits::quiet_NaN());
-  with_axes(labelled(create_dataset(*this, name, H5T_IEEE_F64LE, space_of(shape), view), name),
+  with_axes(labelled(create_dataset(*this, name, type_of(numbers), space_of(shape), view), name),
             axes);
 }
 

@@ -19,6 +19,10 @@ namespace millrace::inline files::hdf5 {
 
 using Shape = std::vector<Index>;
 
+// Chunks are near cubes, so that a plane across any axis lies in few. Compressed ones are shuffled
+// and deflated, which every reader can undo.
+enum class Storage { contiguous, chunked, compressed };
+
 // Each file is written with its `checksum_of_contents` under this name.
 inline constexpr const char* kContentsAttribute = "contents";
 
@@ -57,6 +61,8 @@ class Dataset : public Object {
   void write(const std::vector<Range>& part, const double* values) const;
   void read(const std::vector<Range>& part, double* values) const;
   std::vector<double> read_all() const;
+  // For one that is stored in chunks, from another of the same shape.
+  void fill_chunks_from(const Dataset& source) const;
   // Where its values lie in the file, one after another. It has no place until one is written.
   Index offset() const;
   // Whether it was made along an axis that grows, so that an Appender can lengthen it.
@@ -103,12 +109,12 @@ class Writer : private PendingFile, public Object {
   // then need HDF5 1.10.
   Dataset growing_axis(const std::string& name, std::span<const double> values) const;
   Dataset create(const std::string& name, const std::vector<Dataset>& axes,
-                 Numbers numbers = Numbers::real) const;
+                 Numbers numbers = Numbers::real, Storage storage = Storage::contiguous) const;
   Dataset add(const std::string& name, const std::vector<Dataset>& axes,
               std::span<const double> values, Numbers numbers = Numbers::real) const;
   // A read fails, in any program, if it needs a source that cannot be opened.
   void create_virtual(const std::string& name, const std::vector<Dataset>& axes,
-                      const std::vector<Source>& sources) const;
+                      const std::vector<Source>& sources, Numbers numbers = Numbers::real) const;
   // An external link, to `file` from this one's folder.
   void link(const std::string& name, const Path& file, const std::string& target) const;
 
@@ -117,7 +123,7 @@ class Writer : private PendingFile, public Object {
 
  private:
   Dataset create_plain(const std::string& name, const Shape& shape, Numbers numbers,
-                       bool grows = false) const;
+                       bool grows = false, Storage storage = Storage::contiguous) const;
   Dataset labelled(Dataset dataset, const std::string& name) const;
 
   Labeller labeller_;

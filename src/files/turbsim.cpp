@@ -34,6 +34,8 @@ struct Plane {
         span(file.number("lz").value()),
         velocity{need("u"), need("v"), need("w")},
         aligned(file.number("aligned").value_or(0) != 0) {
+    for (const char* cut : {"y_from", "y_stride", "z_from", "z_stride"})
+      if (file.number(cut)) fail("it has a range or a stride");
     if (times.size() < 2) fail("it has fewer than two records");
     for (std::size_t n = 1; n < times.size(); ++n)
       if (!(std::abs(times[n] - times[n - 1] - interval()) < kMostUnevenness * interval()))

@@ -3,6 +3,8 @@
 #include <cmath>
 
 #include "analysis/statistics/local_shape.hpp"
+#include "analysis/statistics/windows.hpp"
+#include "case/expected_dt.hpp"
 #include "planning/kept_data.hpp"
 #include "planning/planner.hpp"
 #include "planning/save_spread.hpp"
@@ -45,7 +47,10 @@ double slowest_machine_factor(Index workers) {
 Estimate estimate(const Case& settings, const Layout& layout, const MachineFigures& machine) {
   const StepWork work = step_work(settings, layout);
   const double statistics = statistics_bytes(settings, layout);
-  Estimate most{.memory_bytes = static_cast<Index>(work.memory_bytes + statistics + kProcessBytes),
+  const Box block = layout.block(Rank(0), settings.grid);
+  const RecordingWork recording = recording_work(settings, block);
+  Estimate most{.memory_bytes = static_cast<Index>(work.memory_bytes + statistics +
+                                                   recording.memory_bytes + kProcessBytes),
                 .state_bytes = static_cast<Index>(work.state_bytes + statistics),
                 .bytes_per_step = static_cast<Index>(work.bytes),
                 .messages_per_step = static_cast<Index>(work.messages),
@@ -60,6 +65,13 @@ Estimate estimate(const Case& settings, const Layout& layout, const MachineFigur
   most.seconds_per_save =
       std::max(most.seconds_per_last_save,
                save_spread_seconds(most.state_bytes, sent, most.seconds_per_step));
+  // Output is stored while the job steps, and the steps wait only once that has fallen behind.
+  const double saves_worth =
+      static_cast<double>(count_snapshots(settings)) +
+      recorded_bytes(settings, block) / static_cast<double>(most.state_bytes);
+  most.seconds_for_output = std::max(
+      recording.seconds / machine.arithmetic_speed,
+      saves_worth * most.seconds_per_last_save - expected_steps(settings) * most.seconds_per_step);
   return most;
 }
 

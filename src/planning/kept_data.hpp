@@ -8,10 +8,17 @@ namespace millrace::inline planning {
 // Of the room on a disk, a job's snapshots, planes and probes may take this part.
 inline constexpr double kKeptShareOfDisk = 0.75;
 
-// One copy of the planes and probes in `cells`: on average for a step of `dt` at `time`, and by the
-// case's end.
+// One copy of the records that a pencil the size of `cells` may keep: on average for a step of `dt`
+// at `time`, and by the case's end.
 double recorded_bytes_per_step(const Case& settings, const Box& cells, double time, double dt);
 double recorded_bytes(const Case& settings, const Box& cells);
+
+// What taking them costs such a pencil by the case's end.
+struct RecordingWork {
+  double seconds = 0;
+  double memory_bytes = 0;
+};
+RecordingWork recording_work(const Case& settings, const Box& cells);
 
 // Those that come before the case's end.
 Index count_snapshots(const Case& settings);

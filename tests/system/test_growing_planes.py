@@ -213,7 +213,6 @@ def test_a_frozen_archive_that_has_lost_its_lock_harms_nothing(archive, frozen):
     assert archive.is_whole() and archive.was_copied()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the probes' files are written anew")
 def test_the_probes_table_grows_in_place(case, tmp_path):
     path, inodes = case(output={"probes": [[1.0, 0.0, 0.3]]}), set()
     for steps in 4, 8:

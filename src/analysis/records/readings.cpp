@@ -1,12 +1,7 @@
 #include "analysis/records/readings.hpp"
 
-#include "analysis/cubic.hpp"
-
 namespace millrace::inline analysis {
 
-namespace {
-
-// Between a wall and the first centre it is the straight line to the ghost, which p lacks.
 Cubic across_y(const Grid& grid, Variable variable, double y) {
   const Index ny = grid.ny(), cell = cell_at_height(grid, y);
   const auto among = [y](Index nodes, Index below, const auto& place) {
@@ -22,11 +17,12 @@ Cubic across_y(const Grid& grid, Variable variable, double y) {
   return variable == Variable::p ? Cubic{cell, {1}} : Cubic::through(below, 2, y, centre);
 }
 
-// A parabola, since a block has one layer of ghosts.
-Cubic across_z(const Grid& grid, Variable variable, double z) {
-  return Cubic::through(cell_in_z(grid, z) - 1, 3, z / grid.dz() - offset_in_z(variable),
+Cubic across_z(const Grid& grid, Variable variable, Index cell, double z) {
+  return Cubic::through(cell - 1, 3, z / grid.dz() - offset_in_z(variable),
                         [](Index node) { return static_cast<double>(node); });
 }
+
+namespace {
 
 // It does not read a node that has no weight.
 double interpolated(const Cubic& cubic, const auto& node) {
@@ -116,7 +112,8 @@ void Readings::of_plane(const Flow& flow, const PlaneSettings& plane,
         });
       });
     } else if (plane.aligned) {
-      const Cubic z = across_z(settings_.grid, variable, plane.position);
+      const Cubic z = across_z(settings_.grid, variable, cell_in_z(settings_.grid, plane.position),
+                               plane.position);
       fill([&](Index j, Index i) {
         return interpolated(z, [&](Index k) {
           return (value.at(field, j, k, i) +

@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "analysis/cubic.hpp"
 #include "analysis/records/records.hpp"
 #include "stepping/simulation.hpp"
 
@@ -11,6 +12,11 @@ namespace millrace::inline analysis {
 inline Index cell_in_z(const Grid& grid, double z) {
   return std::min(static_cast<Index>(z / grid.dz()), grid.nz - 1);
 }
+
+// Between a wall and the first centre it is the straight line to the ghost, which p lacks.
+Cubic across_y(const Grid& grid, Variable variable, double y);
+// A parabola about the `cell` that holds z, since a block has one layer of ghosts.
+Cubic across_z(const Grid& grid, Variable variable, Index cell, double z);
 
 // The flow in the walls' frame, as it lies at `time`. A value at a fixed x is a cubic, whose nodes
 // may lie in two blocks. Each gives its own nodes' part, and the parts add up to the value.

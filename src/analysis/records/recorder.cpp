@@ -30,6 +30,15 @@ RecordsIndex index_for(const Case& settings) {
   return index;
 }
 
+void add_to(const View& sums, const ConstView& part) {
+  const Box& box = part.box;
+  for (Index j = box.y.begin; j < box.y.end; ++j)
+    for (Index k = box.z.begin; k < box.z.end; ++k) {
+      double* const sum = &sums(j, k, box.x.begin);
+      std::transform(sum, sum + box.x.size(), part.line(j, k), sum, std::plus());
+    }
+}
+
 double even_time(const PlaneSettings& plane, Index number) {
   return plane.start_time + static_cast<double>(number) * plane.every_time.value();
 }
@@ -41,7 +50,8 @@ Range even_times(const PlaneSettings& plane, double from, double to) {
     while (even_time(plane, number) <= time) ++number;
     return number;
   };
-  return {first_after(from), first_after(to)};
+  return {first_after(from),
+          first_after(plane.has_ended_by(to) ? with_rounding(*plane.end_time) : to)};
 }
 
 }  // namespace
@@ -87,7 +97,8 @@ Recorder::Recorder(const Case& settings, Team& team)
   instants_ = {
       kInstantsArray, 1, {0, team.rank() == Rank(0) ? 1 : 0}, {0, index_.values_in_instant}};
   pressure_parts_ = {kPressurePartsArray, 1, {0, 1}, {0, 1}};
-  for (const PlaneSettings& plane : index_.planes) add_plane(plane);
+  for (const PlaneSettings& plane : index_.planes)
+    plane.is_on_lattice() ? add_lattice(plane) : add_plane(plane);
   if (!index_.probes.empty()) add_probes();
   for (Track& track : tracks_) track.most_kept_at_x = std::ranges::max(track.kept_at_x);
   for (Track& track : tracks_) track.series.capacity = capacity_for(track);
@@ -95,21 +106,22 @@ Recorder::Recorder(const Case& settings, Team& team)
 
 // It shares the buffer with those that are sure to be recorded beside it, at a known ratio.
 Index Recorder::capacity_for(const Track& track) const {
-  constexpr Index kInLastStep = 5;
   const PlaneSettings of_probes{.every_steps = index_.probe_every_steps};
   const auto interval = [](const PlaneSettings& plane) {
     return plane.every_time.value_or(static_cast<double>(plane.every_steps));
   };
   const PlaneSettings& own = track.plane != nullptr ? *track.plane : of_probes;
+  const Index in_last_step = own.every_time ? 5 : 2;
   double values = 0;  // with each of its records
   for (const Track& other : tracks_)
     if (const PlaneSettings& plane = other.plane != nullptr ? *other.plane : of_probes;
         plane.every_time.has_value() == own.every_time.has_value() &&
-        plane.start_time <= own.start_time)
+        plane.start_time <= own.start_time &&
+        (!plane.end_time || (own.end_time && plane.end_time >= own.end_time)))
       values += static_cast<double>(other.kept_at_z[team_.z_place()] * other.most_kept_at_x) *
                 interval(own) / interval(plane);
   return std::min(static_cast<Index>(kMostValues / std::max(values, 1.0)), kMostInstants) +
-         kInLastStep;
+         in_last_step;
 }
 
 void Recorder::add_plane(const PlaneSettings& plane) {
@@ -129,17 +141,39 @@ void Recorder::add_plane(const PlaneSettings& plane) {
     track.kept_at_z.push_back(plane.layers() * (plane.normal == "z" ? cells.y : cells.z).size());
   }
   for (Index place = 0; place < layout.in_x(); ++place) {
-    if (plane.normal == "x") track.shares.push_back(heights_at_x_place(layout, place, grid.ny()));
+    if (plane.normal == "x")
+      track.shares.push_back(
+          {track.block.y, heights_at_x_place(layout, place, grid.ny()), track.block.x});
     track.kept_at_x.push_back(
-        (plane.normal == "x" ? track.shares.back() : layout.x_range(place)).size());
+        (plane.normal == "x" ? track.shares.back().z : layout.x_range(place)).size());
   }
   if (plane.normal == "x") {
     track.still = {plane.position};
-    block.y = track.shares[team_.x_place()];
+    block.y = track.shares[team_.x_place()].z;
   }
   const auto kept = axes_of(plane, block);
   track.series = {plane_array(std::ssize(tracks_)), plane.layers(), kept[0], kept[1],
                   plane.single_precision};
+  tracks_.push_back(std::move(track));
+}
+
+// The ranks in line along x share it evenly, or fewer of them if it is small.
+void Recorder::add_lattice(const PlaneSettings& plane) {
+  constexpr Index kLeastShare = 64;
+  const Layout& layout = team_.layout;
+  Track track{.plane = &plane, .lattice = LatticeReadings(settings_, plane)};
+  track.block = track.lattice->record_in(layout.z_range(team_.z_place()));
+  for (Index place = 0; place < layout.in_z(); ++place)
+    track.kept_at_z.push_back(plane.layers() *
+                              track.lattice->record_in(layout.z_range(place)).z.size());
+  const Index keepers = std::min(layout.in_x(), ceil_div(track.block.x.size(), kLeastShare));
+  for (Index place = 0; place < layout.in_x(); ++place) {
+    const Range share = place < keepers ? track.block.x.part(place, keepers) : Range{};
+    track.shares.push_back({track.block.y, track.block.z, share});
+    track.kept_at_x.push_back(share.size());
+  }
+  track.series = {plane_array(std::ssize(tracks_)), plane.layers(), track.block.z,
+                  track.shares[team_.x_place()].x, plane.single_precision};
   tracks_.push_back(std::move(track));
 }
 
@@ -148,7 +182,7 @@ void Recorder::add_probes() {
   const Layout& layout = team_.layout;
   const Index count = std::ssize(variables_of(settings_));
   Track track{.variables = variables_of(settings_),
-              .shares = std::vector<Range>(layout.in_x()),
+              .shares = std::vector<Box>(layout.in_x()),
               .kept_at_z = std::vector<Index>(layout.in_z()),
               .kept_at_x = std::vector<Index>(layout.in_x())};
   Index before = 0;
@@ -165,25 +199,29 @@ void Recorder::add_probes() {
     track.still.push_back(probe.x);
   }
   track.block = {{0, count}, {0, 1}, {before, before + std::ssize(probes_)}};
-  track.shares[0] = track.block.z;
+  track.shares[0] = track.block;
   track.kept_at_x[0] = 1;
-  track.series = {kProbesArray, count, track.shares[team_.x_place()], track.block.x};
+  track.series = {kProbesArray, count, track.shares[team_.x_place()].z, track.block.x};
   tracks_.push_back(std::move(track));
 }
 
-bool Recorder::has_part(const Track& track, Index x_place, double time) const {
-  if (track.block.empty()) return false;
+RecordParts Recorder::parts_of(const Track& track, Index x_place, double time) const {
+  if (track.block.empty()) return {};
+  const Box cells = team_.layout.block(team_.layout.rank(x_place, team_.z_place()), settings_.grid);
+  if (track.lattice) return track.lattice->parts_of(cells, time);
   const Readings readings(settings_, time);
-  return track.still.empty() || std::ranges::any_of(track.still, [&](double x) {
-           return readings.has_part(team_.layout.x_range(x_place), x);
-         });
+  const auto is_near = [&](double x) { return readings.has_part(cells.x, x); };
+  return {track.still.empty() || std::ranges::any_of(track.still, is_near) ? track.block : Box{}};
 }
 
 void Recorder::read(const Track& track, const Flow& flow, double time,
                     std::vector<double>& into) const {
-  into.reserve(track.block.size());
-  into.resize(has_part(track, team_.x_place(), time) ? track.block.size() : 0);
+  into.reserve(track.lattice ? track.lattice->most_values_of(flow.u.box()) : track.block.size());
+  Index size = 0;
+  for (const Box& part : parts_of(track, team_.x_place(), time)) size += part.size();
+  into.resize(size);
   if (into.empty()) return;
+  if (track.lattice) return track.lattice->read(flow, time, team_.threads, into);
   const Readings readings(settings_, time);
   if (track.plane == nullptr) return readings.of_probes(flow, probes_, track.variables, into);
   readings.of_plane(flow, *track.plane, track.variables, into);
@@ -191,26 +229,32 @@ void Recorder::read(const Track& track, const Flow& flow, double time,
 
 void Recorder::record(Track& track, double time, std::span<const double> values) {
   ++track.series.count;
-  if (track.still.empty()) return track.series.append(values);
+  if (track.shares.empty()) return track.series.append(values);
   if (!track.shares[team_.x_place()].empty()) in_flight_.push_back({&track, time});
-  for (Index place = 0; place < team_.layout.in_x() && !values.empty(); ++place) {
-    const Box share{track.block.y, track.shares[place], track.block.x};
-    if (share.empty()) continue;
-    Message message = team_.mesh.allocate_doubles(share.size());
-    copy_overlap(ConstView::packed(values.data(), track.block),
-                 View::packed(message.doubles().data(), share));
-    team_.mesh.send(team_.layout.rank(place, team_.z_place()), tag_, std::move(message));
+  for (const Box& part : parts_of(track, team_.x_place(), time)) {
+    for (Index place = 0; place < team_.layout.in_x() && !part.empty(); ++place) {
+      const Box share = part.intersect(track.shares[place]);
+      if (share.empty()) continue;
+      Message message = team_.mesh.allocate_doubles(share.size());
+      copy_overlap(ConstView::packed(values.data(), part),
+                   View::packed(message.doubles().data(), share));
+      team_.mesh.send(team_.layout.rank(place, team_.z_place()), tag_, std::move(message));
+    }
+    values = values.subspan(part.size());
   }
 }
 
 void Recorder::collect() {
   for (const auto& [track, time] : in_flight_) {
-    values_.assign(track->block.y.size() * track->series.z.size() * track->series.x.size(), 0);
-    for (Index place = 0; place < team_.layout.in_x(); ++place) {
-      if (!has_part(*track, place, time)) continue;
-      const Message part = team_.mesh.receive(team_.layout.rank(place, team_.z_place()), tag_);
-      std::ranges::transform(values_, part.doubles(), values_.begin(), std::plus());
-    }
+    const Box& own = track->shares[team_.x_place()];
+    values_.assign(own.size(), 0);
+    for (Index place = 0; place < team_.layout.in_x(); ++place)
+      for (const Box& part : parts_of(*track, place, time)) {
+        if (part.intersect(own).empty()) continue;
+        const Message sent = team_.mesh.receive(team_.layout.rank(place, team_.z_place()), tag_);
+        add_to(View::packed(values_.data(), own),
+               ConstView::packed(sent.doubles().data(), part.intersect(own)));
+      }
     track->series.append(values_);
   }
   in_flight_.clear();
@@ -393,8 +437,8 @@ std::uint64_t Recorder::Earlier::checksum() const {
 }
 
 std::uint64_t Recorder::Track::checksum() const {
-  return checksum_of(variables, block, still, shares, kept_at_z, kept_at_x, most_kept_at_x, series,
-                     earlier);
+  return checksum_of(variables, lattice ? lattice->checksum() : 0, block, still, shares, kept_at_z,
+                     kept_at_x, most_kept_at_x, series, earlier);
 }
 
 std::uint64_t Recorder::checksum() const {

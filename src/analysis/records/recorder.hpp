@@ -1,13 +1,15 @@
-// Records planes and probes between saves.
+// Records planes, boxes and probes between saves.
 //
-// Probes and planes across x stand still while the blocks move with the frame. So each has keepers
-// that never change, and whichever blocks are passing send them their parts. A plane's keepers are
-// all the ranks in line along x, each with some heights. Parts are collected a step later.
+// Probes, boxes and planes across x stand still while the blocks move with the frame. So each has
+// keepers that never change, and whichever blocks are passing send them their parts. A plane's
+// keepers are all the ranks in line along x, each with some heights. Parts are collected a step
+// later.
 #pragma once
 
 #include <optional>
 #include <vector>
 
+#include "analysis/records/lattice_readings.hpp"
 #include "analysis/records/readings.hpp"
 #include "analysis/statistics/pressure_mean.hpp"
 #include "base/bit_sum.hpp"
@@ -75,13 +77,15 @@ class Recorder {
     std::uint64_t checksum() const;
   };
 
-  // A plane, or the probes in this block's range of z.
+  // A plane, a box, or the probes in this block's range of z.
   struct Track {
     const PlaneSettings* plane = nullptr;
     std::vector<Variable> variables;
-    Box block;                  // the record that a block reads; empty if this one never does
-    std::vector<double> still;  // its places in x, if it stands still
-    std::vector<Range> shares;  // if so, the part of `block.z` that each rank along x keeps
+    std::optional<LatticeReadings> lattice;
+    Box block;                  // the record that this block has parts in; empty if it never has
+    std::vector<double> still;  // its places in x, if it stands still and has no lattice
+    std::vector<Box>
+        shares;  // if it stands still, the part of `block` that each rank along x keeps
     // By place. A rank keeps the product of its two, in values of each record.
     std::vector<Index> kept_at_z, kept_at_x;
     Index most_kept_at_x = 0;
@@ -99,10 +103,11 @@ class Recorder {
   std::vector<Series*> all_series();
   void add_probes();
   void add_plane(const PlaneSettings& plane);
+  void add_lattice(const PlaneSettings& plane);
   Index capacity_for(const Track& track) const;
   void sum_pressure();
 
-  bool has_part(const Track& track, Index x_place, double time) const;
+  RecordParts parts_of(const Track& track, Index x_place, double time) const;
   // Leaves `into` empty if this block has no part.
   void read(const Track& track, const Flow& flow, double time, std::vector<double>& into) const;
   void record(Track& track, double time, std::span<const double> values);

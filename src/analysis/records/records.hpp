@@ -5,7 +5,8 @@
 //              recorded. `plane` is -1, but for a plane that is recorded at even times, or at the
 //              start.
 //   "plane_N"  (layers record + layer, first axis, second axis), the axes in (y, z, x) order.
-//              A layer holds one variable, or in single precision two.
+//              A layer holds one variable, or in single precision two. A box, or a plane on a
+//              lattice, has the two axes that LatticeReadings gives.
 //   "probes"   (variables record + variable, 0, probe), the probes in the order of their z
 //
 // u is in the walls' frame. Format 1 has no `plane`. Formats 1 and 2 depend on the layout: they
@@ -54,7 +55,7 @@ PlaneSettings as_recorded(PlaneSettings plane, const Grid& grid);
 
 inline bool is_recorded_at(const PlaneSettings& plane, Step step, double time) {
   return !plane.every_time && step.value % plane.every_steps == 0 &&
-         with_rounding(time) >= plane.start_time;
+         with_rounding(time) >= plane.start_time && !plane.has_ended_by(time);
 }
 
 // At the centre of the nearest cell in y and z, and at its own x in the walls' frame.

@@ -25,7 +25,7 @@ struct ArchiveOptions {
   bool aligned = false;
 };
 
-// Planes and probes join files that are written anew each time. So the longer that takes, the less
+// Each addition to the records' files has a fixed cost. So the longer that takes, the less
 // often it is done.
 class RecordsDrain {
  public:

@@ -21,6 +21,10 @@ struct ExportRequest {
   bool no_fields = false;
   bool aligned = false;
   std::string part;
+  std::vector<std::string> variables;
+  std::string precision = "double";
+  bool chunked = false;
+  bool compress = false;
 };
 
 // "BEGIN:END" as in Python, where either may be left out.
@@ -41,7 +45,13 @@ Range parse_range(std::string_view text, char axis, Index cells) {
 ExportOptions options_for(const ExportRequest& request, const Grid& grid) {
   ExportOptions options{.statistics_from = request.from_time,
                         .statistics_to = request.to_time,
-                        .fields = !request.no_fields};
+                        .fields = !request.no_fields,
+                        .variables = request.variables,
+                        .single_precision = request.precision == "single"};
+  if (!options.single_precision && request.precision != "double")
+    throw BadInput("--precision must be single or double");
+  if (request.chunked) options.storage = hdf5::Storage::chunked;
+  if (request.compress) options.storage = hdf5::Storage::compressed;
   if (request.from_time && request.to_time && *request.from_time >= *request.to_time)
     throw BadInput("--from-time must be before --to-time");
   if (const auto& box = request.box; !box.empty()) {
@@ -101,10 +111,14 @@ Command export_command() {
        {"--out", &request->out, "The folder to write into", kRequired},
        {"--box", &request->box, "Only these cells of each field: x, y, z ranges, as in 0:64,:,32:"},
        {"--stride", &request->stride, "Every Nth cell of each field: N, or NX,NY,NZ"},
+       {"--variables", &request->variables, "Only these variables of each field, as in u,p"},
+       {"--precision", &request->precision, "Of the fields: single or double"},
+       {"--chunked", &request->chunked, "Store fields in cubes, so that any plane reads quickly"},
+       {"--compress", &request->compress, "Store fields in cubes, and compress those without loss"},
        {"--part", &request->part, "K/N: only part K of N of each field, and an index of them all"},
        {"--aligned", &request->aligned,
         "Write fields on the walls' grid, as a series for ParaView"},
-       {"--no-fields", &request->no_fields, "Leave out fields, planes and probes"},
+       {"--no-fields", &request->no_fields, "Leave out fields, planes, boxes and probes"},
        {"--from-time", &request->from_time, "Average only the statistics windows after this time"},
        {"--to-time", &request->to_time, "Average only the statistics windows before this time"},
        cluster_option(request->cluster)},

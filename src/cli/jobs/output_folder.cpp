@@ -81,7 +81,7 @@ bool holds_results(const Path& folder) {
     return fs::exists(path) && !(fs::is_directory(path) && fs::is_empty(path));
   };
   return std::ranges::any_of(std::array{"summary.json", "diagnostics.csv", "statistics.h5",
-                                        "final.h5", "probes.h5", "snapshots", "planes"},
+                                        "final.h5", "probes.h5", "snapshots", "planes", "boxes"},
                              is_used);
 }
 

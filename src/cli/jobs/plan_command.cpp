@@ -67,6 +67,7 @@ Json plan_for(const Case& settings, const MachineFigures& machine) {
   const Index workers = wanted_workers(settings, kMostWorkers);
   const auto [layout, cost] = cost_of(settings, workers, machine);
   const double steps = expected_steps(settings);
+  const double seconds = steps * cost.seconds_per_step + cost.seconds_for_output;
   std::vector<std::string> warnings = resolution_warnings(settings);
   if (const auto warning = worker_count_warning(settings, machine)) warnings.push_back(*warning);
   Json plan = cost;
@@ -88,9 +89,9 @@ Json plan_for(const Case& settings, const MachineFigures& machine) {
                {"snapshot_bytes", count_snapshots(settings) * cost.state_bytes * layout.ranks()},
                {"record_bytes", recorded_bytes(settings, settings.grid.cells())},
                {"row_bytes", steps * sizeof(Row)},
-               {"seconds_to_finish", steps * cost.seconds_per_step},
+               {"seconds_to_finish", seconds},
                {"seconds_by_precision", seconds_by_precision(settings, workers, machine)},
-               {"days_to_finish", steps * cost.seconds_per_step / kSecondsInADay},
+               {"days_to_finish", seconds / kSecondsInADay},
                {"extrapolated", workers > kMostMeasuredWorkers},
                {"warnings", warnings}});
   return plan;
@@ -121,12 +122,13 @@ TextTable plan_table(const Json& plan) {
       {"memory", bytes_text(number("memory_bytes")) + " a worker"},
       {"disk", bytes_text(number("disk_bytes")) + " a worker"},
       {"it keeps",
-       fmt::format("{} of snapshots, {} of planes and probes, {} of rows",
+       fmt::format("{} of snapshots, {} of planes, boxes and probes, {} of rows",
                    bytes_text(number("snapshot_bytes")), bytes_text(number("record_bytes")),
                    bytes_text(number("row_bytes")))},
       {"sent a step", fmt::format("{} in {} messages, by each worker",
                                   bytes_text(number("bytes_per_step")), text("messages_per_step"))},
       {"a step takes", duration_text(number("seconds_per_step")) + mark},
+      {"output adds", duration_text(number("seconds_for_output")) + mark},
       {"a save takes", duration_text(number("seconds_per_save")) + ", in the background" + mark},
       {"expected time", fmt::format("{}, for {:.0f} steps of dt {:.3g}{}",
                                     duration_text(number("seconds_to_finish")), number("steps"),

@@ -127,6 +127,7 @@ void fetch_data(HeldJob& job, const PackIndex& index, const Path& path, const Fo
     if (form.has_profile) partial.write_at(run.profile_offset, bytes_of(parts.profile));
     partial.write_at(run.offset, ByteView(values).subspan(parts.profile.size_bytes()));
   });
+  file.commit();
 }
 
 bool has_sound_data(const PackIndex& index, const Path& folder) {

@@ -8,6 +8,7 @@
 #include "files/export/breaks.hpp"
 #include "files/export/dataset_sequence.hpp"
 #include "files/export/diagnostics_file.hpp"
+#include "files/export/field_arrays.hpp"
 #include "files/export/labels.hpp"
 #include "files/export/turbine_file.hpp"
 #include "files/export/writers.hpp"
@@ -16,7 +17,9 @@
 namespace millrace::inline files {
 namespace {
 
-void check(const ExportOptions& options, const Grid& grid) {
+void check(const ExportOptions& options, const Case& settings) {
+  const Grid& grid = settings.grid;
+  chosen_variables(options.variables, settings);
   if (const auto& box = options.box; box && (box->empty() || box->intersect(grid.cells()) != *box))
     fail<BadInput>("the box must hold at least one cell, and lie within the {} x {} x {} cells",
                    grid.nx, grid.ny(), grid.nz);
@@ -118,7 +121,7 @@ void export_snapshots(JobResults& job, const std::vector<DatasetId>& snapshots, 
                       const FolderUser& user, const ExportOptions& options,
                       const std::function<void(Step)>& written) {
   if (snapshots.empty() && !std::filesystem::exists(folder / "snapshots")) return;
-  check(options, job.settings().grid);
+  check(options, job.settings());
   // One of their own, as their folder may be a link to another file system.
   const FolderLock lock(folder / "snapshots", user, options.part);
   if (options.has_all_files()) set_lost_snapshots_aside(job, folder);
@@ -139,7 +142,7 @@ void export_snapshots(JobResults& job, const std::vector<DatasetId>& snapshots, 
 void export_results(JobResults& job, const FolderLock& lock, const ExportOptions& options) {
   const Case& settings = job.settings();
   const Path& folder = lock.results();
-  check(options, settings.grid);
+  check(options, settings);
   const std::optional<DatasetId> id = job.save();
   if (!id && options.part)
     fail<BadInput>("the job has not saved yet, so it has no field to export by parts");

@@ -11,6 +11,7 @@
 #include "case/case.hpp"
 #include "case/row.hpp"
 #include "files/export/folder_lock.hpp"
+#include "files/hdf5.hpp"
 #include "grid/view.hpp"
 #include "saving/dataset.hpp"
 
@@ -55,6 +56,10 @@ struct ExportOptions {
   bool fields = true;                     // false: no final field, snapshots, planes or probes
   std::optional<Part> part;               // of each field; the first has all the other files too
   bool aligned = false;  // fields on the walls' grid, with the velocity at the centres too
+  // These three are of the fields too.
+  std::vector<std::string> variables;  // by default all
+  bool single_precision = false;
+  hdf5::Storage storage = hdf5::Storage::contiguous;
 
   bool has_all_files() const { return !part || part->number == 1; }
 };

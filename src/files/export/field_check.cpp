@@ -2,11 +2,10 @@
 
 #include <cmath>
 #include <numeric>
-#include <sstream>
 
 #include "base/error.hpp"
+#include "files/export/field_arrays.hpp"
 #include "files/export/field_parts.hpp"
-#include "files/export/xdmf.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -27,7 +26,9 @@ class BoxCheck {
     dz_ = 2 * (open("z").read_all().at(0) - open("z_face").read_all().at(0));
     is_whole_in_z_ = (static_cast<double>(nz_) + 0.5) * dz_ > file_.number("lz").value();
     note_speed(file_.number("expected_bulk_velocity").value_or(0));
-    for (const std::string& name : further_arrays()) read_through(open(name));
+    for (const FieldArray& array : arrays_in_a_field(file_))
+      if (array.is_centred || array.variables.front() >= Variable::p)
+        read_through(open(array.name));
     read(v, 0, above_);
     for (Index j = 0; j < std::ssize(y); ++j) {
       const double dy = 2 * (y[j] - y_face.at(j));
@@ -46,19 +47,6 @@ class BoxCheck {
   hdf5::Dataset open(const std::string& name) const {
     if (auto dataset = file_.find(group_ + name)) return std::move(*dataset);
     fail("it has no dataset {}", group_ + name);
-  }
-
-  // Those that the divergence leaves out.
-  std::vector<std::string> further_arrays() const {
-    const bool is_aligned = file_.number("aligned") == 1.0;
-    std::vector<std::string> names{"p"};
-    if (is_aligned) names.insert(names.end(), {"velocity", "pressure"});
-    std::istringstream scalars(file_.text("scalars").value_or(""));
-    for (std::string name; scalars >> name;) {
-      names.push_back(name);
-      if (is_aligned) names.push_back(centred_name(name));
-    }
-    return names;
   }
 
   void read_through(const hdf5::Dataset& array) {
@@ -143,7 +131,10 @@ FieldCheck check_field(const Path& path) {
     const hdf5::Reader file(path);
     if (file.number("whole_field") != 1.0)
       fail("it is not a field that millrace exported without --box or --stride");
-    FieldCheck sums{.is_mixed = file.text("precision") == "mixed"};
+    if (!(file.text("chosen_variables").value_or("u v w") + " ").starts_with("u v w "))
+      fail("it was exported without all of u, v and w");
+    FieldCheck sums{.is_mixed =
+                        file.text("precision") == "mixed" || file.number("single_precision")};
     if (!file.number("part")) {
       require_parts(file, path);
       BoxCheck(file, "", sums).run();

@@ -5,6 +5,7 @@
 #include "base/json.hpp"
 #include "files/export/additions.hpp"
 #include "files/export/aligned_cells.hpp"
+#include "files/export/field_arrays.hpp"
 #include "files/export/field_parts.hpp"
 #include "files/export/field_plan.hpp"
 #include "files/export/writers.hpp"
@@ -19,12 +20,20 @@ namespace fs = std::filesystem;
 struct Target {
   Box places;
   Index offset;
+  bool is_single;
+
+  void write(File& file, Index first, std::span<const double> values) const {
+    static_assert(std::endian::native == std::endian::little);
+    if (!is_single) return file.write_at(offset + first * Index{sizeof(double)}, bytes_of(values));
+    thread_local std::vector<float> rounded;
+    rounded.assign(values.begin(), values.end());
+    file.write_at(offset + first * Index{sizeof(float)}, bytes_of(std::span(rounded)));
+  }
 };
 
 // Copies the tile, plus `added`, in runs that are as long as the target allows.
 void copy_tile(ArraySource& arrays, const std::string& name, const Tile& tile,
                const Selection& selection, double added, File& file, const Target& target) {
-  static_assert(std::endian::native == std::endian::little);
   const auto& [variable, region, source, places] = tile;
   // New pages for each tile would cost more than its copying.
   thread_local std::vector<double> values;
@@ -47,47 +56,14 @@ void copy_tile(ArraySource& arrays, const std::string& name, const Tile& tile,
   for (Index j = 0; j < places.y.size(); j += planes) {
     const Index line =
         (places.y.begin + j - all.y.begin) * all.z.size() + places.z.begin - all.z.begin;
-    file.write_at(target.offset + line * all.x.size() * Index{sizeof(double)},
-                  bytes_of(std::span(values).subspan(j / planes * run, run)));
+    target.write(file, line * all.x.size(), std::span(values).subspan(j / planes * run, run));
   }
-}
-
-// A dataset of the file. Those at the centres are in the order (z, y, x), which gives ParaView the
-// channel's own axes; with y and z exchanged, it would show the flow's mirror image.
-struct Array {
-  std::string name;
-  std::vector<Variable> variables;  // several make a last axis
-  bool is_centred = false;
-
-  Box places(const Selection& selection, const Box& region) const {
-    return is_centred ? region : selection.places_of(variables.front(), region);
-  }
-  std::vector<Range> ranges(const Box& places) const {
-    if (!is_centred) return {places.y, places.z, places.x};
-    if (variables.size() == 1) return {places.z, places.y, places.x};
-    return {places.z, places.y, places.x, {0, std::ssize(variables)}};
-  }
-};
-
-// The staggered ones come first, in the order of their variables.
-std::vector<Array> arrays_in_a_field(const Case& settings, bool aligned) {
-  std::vector<Array> arrays;
-  const std::vector<Variable> variables = variables_of(settings);
-  arrays.reserve(variables.size());
-  for (const Variable variable : variables)
-    arrays.push_back({name_of(variable, settings), {variable}});
-  if (!aligned) return arrays;
-  arrays.push_back({"velocity", {Variable::u, Variable::v, Variable::w}, true});
-  arrays.push_back({"pressure", {Variable::p}, true});
-  for (const Variable variable : std::span(variables).subspan(kVariableCount))
-    arrays.push_back({centred_name(name_of(variable, settings)), {variable}, true});
-  return arrays;
 }
 
 // What takes each stored variable to the walls' frame, and p to a mean of zero.
 using Offsets = std::array<double, kMostVariables>;
 
-void copy_centres(AlignedCells& cells, const Array& array, const Tile& tile,
+void copy_centres(AlignedCells& cells, const FieldArray& array, const Tile& tile,
                   const Selection& selection, const Offsets& added, File& file,
                   const Target& target) {
   const auto& [variable, region, source, places] = tile;
@@ -102,9 +78,13 @@ void copy_centres(AlignedCells& cells, const Array& array, const Tile& tile,
         for (const Variable own : array.variables)
           *next++ = cells.at_centre(own, j, k, i) + added[index_of(own)];
     const Index line = (place - all.z.begin) * all.y.size() + places.y.begin - all.y.begin;
-    file.write_at(target.offset + line * all.x.size() * width * Index{sizeof(double)},
-                  bytes_of(std::span(run)));
+    target.write(file, line * all.x.size() * width, run);
   }
+}
+
+void reserve_room(const std::string& /*path*/, const hdf5::Dataset& dataset) {
+  const double zero = 0;
+  dataset.write({dataset.shape().size(), Range{0, 1}}, &zero);
 }
 
 // One field's export, whole or as one of its parts.
@@ -118,13 +98,18 @@ class FieldExport {
         path_(path),
         part_(options.part),
         aligned_(options.aligned),
-        variables_(variables_of(job.settings())),
-        arrays_(arrays_in_a_field(job.settings(), aligned_)),
+        numbers_(options.single_precision ? Numbers::single : Numbers::real),
+        storage_(options.storage),
+        variables_(chosen_variables(options.variables, job.settings())),
+        arrays_(arrays_in_a_field(variables_, job.settings(), aligned_)),
         selection_{options.box.value_or(field_.grid.cells()), options.stride[0], options.stride[1],
                    options.stride[2]},
         facts_{kFileFormat, field_, save.header.scalars.at("simulation"), selection_.box,
                options.stride} {
     if (aligned_) facts_.push_back("aligned");
+    if (is_single()) facts_.push_back("single");
+    if (storage_ != hdf5::Storage::contiguous) facts_.push_back(static_cast<Index>(storage_));
+    if (!has_all_variables()) facts_.push_back(names_of_variables());
     if (!part_) return;
     facts_.insert(facts_.end(), {save.blocks, part_->count});
     parts_.emplace(path, part_->count, fmt::format("step_{}_{:014x}", field_.step, identity()));
@@ -158,6 +143,17 @@ class FieldExport {
   using Axes = std::map<std::string, std::vector<hdf5::Dataset>>;  // by array
   using Targets = std::vector<Target>;                             // by array
 
+  using Numbers = hdf5::Writer::Numbers;
+
+  bool is_single() const { return numbers_ == Numbers::single; }
+  bool has_all_variables() const { return variables_ == variables_of(job_.settings()); }
+  std::string names_of_variables() const {
+    std::string names;
+    for (const Variable variable : variables_)
+      names += (names.empty() ? "" : " ") + name_of(variable, job_.settings());
+    return names;
+  }
+
   // The stamp is written after it, so a file that is newer has been changed since.
   bool is_current(const Path& path, const Path& stamp) const {
     try {
@@ -187,6 +183,8 @@ class FieldExport {
     for (const ScalarSettings& scalar : job_.settings().scalars)
       scalars += (scalars.empty() ? "" : " ") + scalar.name;
     if (!scalars.empty()) file.set("scalars", scalars);
+    if (!has_all_variables()) file.set("chosen_variables", names_of_variables());
+    if (is_single()) file.set("single_precision", Index{1});
     if (part_) file.set("parts", part_->count);
   }
 
@@ -205,40 +203,38 @@ class FieldExport {
     const auto along_z = [&](const char* name, double origin) {
       return file.axis(group + name, evenly_spaced(origin, grid.dz(), box.z, selection_.z_stride));
     };
-    const auto x = along_x("x", moved + grid.dx() / 2);
-    const auto y = file.axis(group + "y", centre_heights(grid, box.y, selection_.y_stride));
-    const auto z = along_z("z", grid.dz() / 2);
-    const auto x_face = along_x("x_face", moved);
-    const auto y_face = file.axis(group + "y_face", faces);
-    const auto z_face = along_z("z_face", 0);
-    Axes axes{
-        {"u", {y, z, x_face}}, {"v", {y_face, z, x}}, {"w", {y, z_face, x}}, {"p", {y, z, x}}};
-    for (const ScalarSettings& scalar : job_.settings().scalars) {
-      axes[scalar.name] = {y, z, x};
-      if (aligned_) axes[centred_name(scalar.name)] = {z, y, x};
+    std::map<std::string, hdf5::Dataset> scales{
+        {"x", along_x("x", moved + grid.dx() / 2)},
+        {"y", file.axis(group + "y", centre_heights(grid, box.y, selection_.y_stride))},
+        {"z", along_z("z", grid.dz() / 2)},
+        {"x_face", along_x("x_face", moved)},
+        {"y_face", file.axis(group + "y_face", faces)},
+        {"z_face", along_z("z_face", 0)}};
+    Axes axes;
+    for (const FieldArray& array : arrays_) {
+      if (array.variables.size() > 1)
+        scales.emplace("component",
+                       file.axis(group + "component", std::array{0.0, 1.0, 2.0}, Numbers::whole));
+      for (const std::string& axis : array.axes()) axes[array.name].push_back(scales.at(axis));
     }
-    if (!aligned_) return axes;
-    const std::array components{0.0, 1.0, 2.0};
-    axes["velocity"] = {z, y, x,
-                        file.axis(group + "component", components, hdf5::Writer::Numbers::whole)};
-    axes["pressure"] = {z, y, x};
     return axes;
   }
 
   std::string group_of(Index region) const { return part_ ? FieldParts::group_of(region) : ""; }
 
-  // Everything but the values of the variables, for which it leaves room.
-  void lay_out(const Path& path, const std::vector<Box>& regions) const {
+  // Everything but the arrays' values, for which it calls `fill` with each one's path.
+  void lay_out(const Path& path, const std::vector<Box>& regions, hdf5::Storage storage,
+               const std::function<void(const std::string&, const hdf5::Dataset&)>& fill) const {
     hdf5::Writer file(path);
     set_attributes(file);
     if (part_) {
       file.set("part", part_->number);
       parts_->link_part(file, part_->number);
     }
-    const double zero = 0;
     for (Index region = 0; region < std::ssize(regions); ++region)
       for (const auto& [name, axes] : add_axes(file, group_of(region), regions[region]))
-        file.create(group_of(region) + name, axes).write({axes.size(), Range{0, 1}}, &zero);
+        fill(group_of(region) + name,
+             file.create(group_of(region) + name, axes, numbers_, storage));
     file.commit();
   }
 
@@ -249,37 +245,49 @@ class FieldExport {
     for (const char* key : {"job", "submitted", "case", "build"})
       facts.push_back(job_.status().value(key, Json()));
     ResumableFile file(lock, path_.filename(), path, checksum(Json::to_cbor(facts)),
-                       [&](const Path& partial) { lay_out(partial, regions); });
+                       [&](const Path& partial) {
+                         lay_out(partial, regions, hdf5::Storage::contiguous, reserve_room);
+                       });
 
     std::vector<Targets> targets(regions.size());
     for (Index region = 0; region < std::ssize(regions); ++region)
-      for (const hdf5::Reader laid_out(file.partial_path()); const Array& array : arrays_)
+      for (const hdf5::Reader laid_out(file.partial_path()); const FieldArray& array : arrays_)
         targets[region].push_back({array.places(selection_, regions[region]),
-                                   laid_out.find(group_of(region) + array.name).value().offset()});
+                                   laid_out.find(group_of(region) + array.name).value().offset(),
+                                   is_single()});
     Offsets added{};
     added[index_of(Variable::u)] = field_.frame_velocity;
     added[index_of(Variable::p)] = -observed_in(save_).mean_pressure;
     std::vector<Tile> tiles =
-        tiles_of(regions, selection_, save_.blocks, field_.grid.ny(), variables_);
+        tiles_of(regions, selection_, save_.blocks, field_.grid.ny(),
+                 aligned_ ? std::vector{Variable::v, Variable::p} : variables_);
     // A tile of p then stands for all the arrays in its cells, so that each is fetched once.
     if (aligned_)
       std::erase_if(tiles, [&](const Tile& tile) {
         return tile.variable != Variable::p && tile.places.y.begin < regions[tile.region].y.end;
       });
-    file.fill(
-        std::ssize(tiles), save_.readers,
-        [&](Index index, File& partial) {
-          write_tile(tiles[index], added, partial, targets[tiles[index].region]);
-        },
-        additions);
+    file.fill(std::ssize(tiles), save_.readers, [&](Index index, File& partial) {
+      write_tile(tiles[index], added, partial, targets[tiles[index].region]);
+    });
+    // Tiles come in any order and shape, whereas a chunk is written whole.
+    if (storage_ != hdf5::Storage::contiguous)
+      file.rewrite([&](const Path& rewritten) {
+        const hdf5::Reader filled(file.partial_path());
+        lay_out(rewritten, regions, storage_, [&](const std::string& name, const auto& dataset) {
+          dataset.fill_chunks_from(filled.find(name).value());
+        });
+      });
+    file.commit(additions);
   }
 
   void write_tile(const Tile& tile, const Offsets& added, File& file,
                   const Targets& targets) const {
     const auto copy = [&](ArraySource& from, Variable variable) {
+      const auto chosen = std::ranges::find(variables_, variable);
+      if (chosen == variables_.end()) return;
       copy_tile(from, array_of(variable, job_.settings()),
                 {variable, tile.region, tile.source, tile.places}, selection_,
-                added[index_of(variable)], file, targets[index_of(variable)]);
+                added[index_of(variable)], file, targets[chosen - variables_.begin()]);
     };
     if (!aligned_) return copy(*save_.arrays, tile.variable);
     AlignedCells cells(*save_.arrays, field_, job_.settings(), tile.source);
@@ -297,12 +305,12 @@ class FieldExport {
     hdf5::Writer file(written);
     set_attributes(file);
     const Axes axes = add_axes(file, "", selection_.written());
-    for (const Array& array : arrays_) {
+    for (const FieldArray& array : arrays_) {
       std::vector<std::vector<std::vector<Range>>> boxes(regions.size());
       for (std::size_t part = 0; part < regions.size(); ++part)
         for (const Box& region : regions[part])
           boxes[part].push_back(array.ranges(array.places(selection_, region)));
-      parts_->add_variable(file, array.name, axes.at(array.name), boxes);
+      parts_->add_variable(file, array.name, axes.at(array.name), boxes, numbers_);
     }
     file.commit();
     additions(path_, written);
@@ -315,8 +323,10 @@ class FieldExport {
   Path path_;
   std::optional<Part> part_;
   bool aligned_;
+  Numbers numbers_;
+  hdf5::Storage storage_;
   std::vector<Variable> variables_;
-  std::vector<Array> arrays_;
+  std::vector<FieldArray> arrays_;
   Selection selection_;
   Json facts_;  // that decide the values, and how they are cut
   std::optional<FieldParts> parts_;
@@ -334,14 +344,19 @@ bool is_another_whole_field(JobResults& job, const DatasetId& save, const Path& 
   const hdf5::Reader file(path);
   const std::optional<double> identity = file.number("identity");
   const StoredDataset stored = job.open(save);
-  const FieldExport same(job, stored, path, {.aligned = file.number("aligned") == 1.0});
-  return identity && identity != static_cast<double>(same.identity());
+  const auto is_same = [&](hdf5::Storage storage) {
+    const ExportOptions options{.aligned = file.number("aligned") == 1.0, .storage = storage};
+    return identity == static_cast<double>(FieldExport(job, stored, path, options).identity());
+  };
+  using enum hdf5::Storage;
+  return identity && std::ranges::none_of(std::array{contiguous, chunked, compressed}, is_same);
 }
 
 bool is_whole_field(const Path& path) {
   try {
     const hdf5::Reader file(path);
-    return file.number("whole_field") == 1.0 && !file.number("parts");
+    return file.number("whole_field") == 1.0 && !file.number("parts") &&
+           !file.text("chosen_variables") && !file.number("single_precision");
   } catch (const std::runtime_error&) {
     return false;
   }

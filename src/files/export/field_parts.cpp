@@ -52,12 +52,13 @@ void FieldParts::link_part(const hdf5::Writer& file, Index number) const {
 
 void FieldParts::add_variable(const hdf5::Writer& index, const std::string& name,
                               const std::vector<hdf5::Dataset>& axes,
-                              const std::vector<std::vector<std::vector<Range>>>& boxes) const {
+                              const std::vector<std::vector<std::vector<Range>>>& boxes,
+                              hdf5::Writer::Numbers numbers) const {
   std::vector<hdf5::Source> sources;
   for (Index number = 1; number <= count_; ++number)
     for (Index region = 0; const std::vector<Range>& box : boxes[number - 1])
       sources.push_back({relative_path(number), group_of(region++) + name, box});
-  index.create_virtual(fmt::format("{}/{}", field_, name), axes, sources);
+  index.create_virtual(fmt::format("{}/{}", field_, name), axes, sources, numbers);
   index.link(name, relative_path(1), fmt::format("{}/index/{}", route_past(count_ - 1), name));
 }
 

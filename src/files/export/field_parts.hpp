@@ -32,7 +32,8 @@ class FieldParts {
   // `boxes[part][region]` gives the variable's places along each axis, with the parts from 0.
   void add_variable(const hdf5::Writer& index, const std::string& name,
                     const std::vector<hdf5::Dataset>& axes,
-                    const std::vector<std::vector<std::vector<Range>>>& boxes) const;
+                    const std::vector<std::vector<std::vector<Range>>>& boxes,
+                    hdf5::Writer::Numbers numbers) const;
 
  private:
   static Path stamps_of(const Path& index);

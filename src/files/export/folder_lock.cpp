@@ -77,7 +77,7 @@ FolderLock::FolderLock(const Path& results, FolderUser user, const std::optional
     user_.on_wait(results);
   }
   if (!was_interrupted || (part && part->number > 1)) return;
-  for (const Path& folder : {results, results / "planes"})
+  for (const Path& folder : {results, results / "planes", results / "boxes"})
     for (const Path& file : entries_of(folder))
       if (is_partial_path(file) && !is_of_a_sibling(file, part)) fs::remove(file);
 }

@@ -5,7 +5,7 @@
 #include <regex>
 
 #include "case/units.hpp"
-#include "files/export/xdmf.hpp"
+#include "files/export/field_arrays.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -19,6 +19,12 @@ const std::map<std::string, std::pair<const char*, Dimension>> kOfFlow{
     {"p", {"pressure over density", kPressure}},
     {"velocity", {"velocity at the cell centres", kVelocity}},
     {"pressure", {"pressure over density", kPressure}},
+    {"vorticity_x", {"streamwise vorticity", {1, -1}}},
+    {"vorticity_y", {"wall-normal vorticity", {1, -1}}},
+    {"vorticity_z", {"spanwise vorticity", {1, -1}}},
+    {"q_criterion", {"second invariant of the velocity gradient", {2, -2}}},
+    {"wall_stress_x", {"streamwise stress on the nearer wall, over density", kPressure}},
+    {"wall_stress_z", {"spanwise stress on the nearer wall, over density", kPressure}},
     {"x", {"streamwise position", kLength}},
     {"y", {"wall-normal position", kLength}},
     {"z", {"spanwise position", kLength}},

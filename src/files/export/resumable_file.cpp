@@ -49,8 +49,7 @@ ResumableFile::~ResumableFile() {
 }
 
 void ResumableFile::fill(Index parts, Index lanes,
-                         const std::function<void(Index part, File&)>& write,
-                         const BeforeReplacing& before) {
+                         const std::function<void(Index part, File&)>& write) {
   File file(partial_, O_WRONLY);
   lock_.require_held();
   note_due_ = monotonic_seconds() + kNoteSeconds;
@@ -59,12 +58,21 @@ void ResumableFile::fill(Index parts, Index lanes,
     on_written(part, file);
   });
   file.sync();
+}
+
+void ResumableFile::rewrite(const std::function<void(const Path&)>& make) {
+  write_note(written_);
+  make(finished_.replace_extension(".whole"));
+}
+
+void ResumableFile::commit(const BeforeReplacing& before) {
   const Path folder = fs::absolute(path_).parent_path();
   create_folders(folder);
-  if (before) before(path_, partial_);
+  if (before) before(path_, finished_);
   lock_.require_held();
-  fs::rename(partial_, path_);
+  fs::rename(finished_, path_);
   sync_folder(folder);
+  if (finished_ != partial_) fs::remove(partial_);
 }
 
 // One lane at a time makes a note, and none does after a sync has failed.

@@ -24,11 +24,14 @@ class ResumableFile {
   ResumableFile& operator=(const ResumableFile&) = delete;
   ~ResumableFile();
 
-  // Where it lies until `fill` has returned.
+  // Where it lies until it is committed.
   const Path& partial_path() const { return partial_; }
-  // Calls `write` for each part that is still missing, on `lanes` threads, and then renames it.
-  void fill(Index parts, Index lanes, const std::function<void(Index part, File&)>& write,
-            const BeforeReplacing& before = {});
+  // Calls `write` for each part that is still missing, on `lanes` threads.
+  void fill(Index parts, Index lanes, const std::function<void(Index part, File&)>& write);
+  // Has `make` write what is to be committed in the filled file's place, durably, at the path that
+  // it is given. If that is interrupted, no part is missing at the next try.
+  void rewrite(const std::function<void(const Path&)>& make);
+  void commit(const BeforeReplacing& before = {});
 
  private:
   void on_written(Index part, File& file);
@@ -36,6 +39,7 @@ class ResumableFile {
 
   const FolderLock& lock_;
   Path path_, partial_, note_;
+  Path finished_ = partial_;  // what `commit` renames
   std::uint64_t identity_;
   Index noted_ = 0;  // parts before this are durable
 

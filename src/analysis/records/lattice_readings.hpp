@@ -1,0 +1,49 @@
+// What one block contributes to a box, or to a plane that is recorded as one, at one instant.
+#pragma once
+
+#include "analysis/cubic.hpp"
+#include "analysis/records/records.hpp"
+#include "case/lattice.hpp"
+#include "stepping/simulation.hpp"
+
+namespace millrace::inline analysis {
+
+// Of a record. A block has one for each of its periodic images that the points reach, and the rest
+// are empty. The parts of all blocks add up to the record.
+using RecordParts = std::array<Box, 4>;
+
+// Each quantity is formed on the moving grid, and taken to the points by a cubic along x. A
+// record's axes are (variable, point in z, point in x times the points in y + point in y).
+class LatticeReadings {
+ public:
+  // What is recorded besides a Variable.
+  enum class Derived { vorticity_x, vorticity_y, vorticity_z, q, wall_stress_x, wall_stress_z };
+
+  LatticeReadings(const Case& settings, const PlaneSettings& plane);
+
+  // All that the blocks over these cells in z record between them.
+  Box record_in(Range z) const;
+  RecordParts parts_of(const Box& block, double time) const;
+  // In all of its parts, at any time.
+  Index most_values_of(const Box& block) const;
+  // The parts one after another.
+  void read(const Flow& flow, double time, ThreadPool& threads, std::span<double> into) const;
+
+  std::uint64_t checksum() const;
+
+ private:
+  // Of the first point, in cells from the centre of the grid's first. It lies in [1, nx + 1).
+  double origin_at(double time) const;
+  // The first node of each point, where the grid is not wrapped round.
+  LatticeAxis first_nodes(double time) const;
+  template <class T>
+  void read_line(const Flow& flow, Index quantity, Index j, Index k, Range cells,
+                 double* into) const;
+
+  const Case& settings_;
+  Lattice lattice_;
+  std::vector<Variable> variables_;
+  std::vector<Derived> derived_;  // they follow the variables
+};
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,44 @@
+// The files of planes, boxes and probes, each of which holds one series along time.
+#pragma once
+
+#include "files/export/record_series.hpp"
+#include "files/export/writers.hpp"
+
+namespace millrace::inline files {
+
+template <class What>
+struct SeriesOf : Series {
+  What what;
+};
+
+// What a series' HDF5 file has besides `time` and `step`.
+struct SeriesContents {
+  std::vector<std::string> variables;
+  hdf5::Shape shape;  // of one record of a variable
+  hdf5::Writer::Numbers numbers = hdf5::Writer::Numbers::real;
+  std::vector<double> shifts;  // `x_shift` at each instant; empty for what stays still
+  // Sets a new file's attributes. Returns each variable's axes after `time`.
+  std::function<std::vector<std::vector<hdf5::Dataset>>(const hdf5::Writer&)> lay_out;
+  // Writes the records that the file lacks. There is a dataset for each variable.
+  std::function<void(const std::vector<hdf5::Dataset>&)> write_new_records;
+};
+
+// Where the file lies if it can, and else in a new one.
+void add_records(const JobResults& job, const Series& series, const SeriesContents& contents,
+                 const FolderLock& lock);
+
+// Another build may round an export's last bits differently.
+inline constexpr double kAlike = 1e-13;
+bool are_alike(std::span<const double> values, std::span<const double> kept, double tolerance);
+
+// For each kind: what a file records, Series::compare, and bringing its files up to date.
+PlaneSettings plane_in(const hdf5::Reader& file, const std::string& normal, const Case& settings);
+void compare_plane(JobResults& job, SeriesOf<PlaneSettings>& series);
+void update_plane(JobResults& job, const SeriesOf<PlaneSettings>& series, const FolderLock& lock);
+
+using ProbePlaces = std::vector<std::array<double, 3>>;
+ProbePlaces probes_in(const hdf5::Reader& file);
+void compare_probes(JobResults& job, SeriesOf<ProbePlaces>& series);
+void update_probes(JobResults& job, const SeriesOf<ProbePlaces>& series, const FolderLock& lock);
+
+}  // namespace millrace::inline files
