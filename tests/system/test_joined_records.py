@@ -2,6 +2,7 @@
 
 import xarray as xr
 
+from api import Api
 from cluster import wait_until
 
 FILES = "probes.h5", "planes/x_1.h5", "planes/y_1.h5", "planes/z_1.h5"
@@ -50,3 +51,23 @@ def test_joined_records_are_few_and_are_those_that_were_recorded(start_cluster, 
     found = records(cluster.export(copy, tmp_path / "copy"))
     assert all(one.head(time=other.time.size).equals(other) for one, other in zip(found, wanted))
     wait_until(lambda: not any(name.startswith(f"records-{job}-") for name in stored(cluster)))
+
+
+def test_records_that_a_backup_may_name_are_not_joined(start_cluster, case):
+    cluster = start_cluster(workers=1)
+    job = cluster.submit(case(time={"steps": 6, "dt": 0.01}, checkpoint={"every_steps": 2},
+                              output={"probes": [[1.0, 0.0, 2.9]]}))
+    cluster.wait_for(job)
+    cluster.kill(cluster.nodes(role="coordinator")[0])
+    api = Api.leader(cluster.up())
+
+    def listed():
+        held = api.post(f"/v1/jobs/{job}/hold")[1]
+        api.post(f"/v1/jobs/{job}/hold", {"hold": held["hold"], "release": True})
+        return held["records"]
+
+    cluster.wait_for(job)
+    backed_up = listed()
+    cluster.command("extend", job, "--steps", 10**7)
+    wait_until(lambda: any(dataset["attempt"] > 10**9 for dataset in listed()))
+    assert backed_up and listed()[:len(backed_up)] == backed_up

@@ -39,6 +39,7 @@ void Timeline::load(const StoredState& stored, Records records) {
   // The workers' folders may have gone back with it, and then none knows of the later jobs.
   if (records == Records::copied) skip_job_ids();
   // A backup may have been made just now. Each witness must get a mark that shows it to be old.
+  cluster_.ledger.term_after_outage = cluster_.term;
   cluster_.touch(Singleton::ledger);
   // Even records that name no worker may have been copied before the first one joined.
   expected_ = std::max<Index>(expected_, 1);

@@ -118,17 +118,20 @@ Dataset& add_dataset(Cluster& cluster, DatasetRecord record) {
   dataset.next = std::move(record);
   dataset.next.checked = cluster.steady_date();
   dataset.next.lists_former_holders = true;
+  dataset.next.first_term = cluster.term;
   dataset.written_at = cluster.now;
   return dataset;
 }
 
 void adopt(Cluster& cluster, DatasetRecord record) {
   const double checked = record.checked;
+  const Index first_term = record.first_term;
   if (!record.lists_former_holders)
     for (const auto& [name, worker] : cluster.workers)
       if (worker.record.down) record.copies.add_former_holder(name);
   Dataset& dataset = add_dataset(cluster, std::move(record));
   dataset.next.checked = checked;
+  dataset.next.first_term = first_term;
   dataset.written_at = kLongAgo;
   on_durable(cluster, dataset, std::make_shared<const DatasetRecord>(dataset.next));
   for (const auto& [node, ranks] : dataset.nodes)

@@ -35,6 +35,11 @@ struct Candidate {
   Index largest_shard = 0;
 };
 
+// A backup would know nothing of a dataset that had taken this one's place.
+bool may_be_in_a_backup(const Cluster& cluster, const Dataset& dataset) {
+  return dataset.next.first_term < cluster.ledger.term_after_outage;
+}
+
 RecordsIndex index_of(const Manifest& records) {
   return RecordsIndex::decoded(records.header.scalars.at("records"));
 }
@@ -50,7 +55,8 @@ Candidate candidate_of(const Cluster& cluster, const Job& job, const Dataset& da
   try {
     RecordsIndex index = index_of(*candidate.manifest);
     index.instants = 0;
-    if (!index.depends_on_layout()) candidate.contents = std::move(index);
+    if (!index.depends_on_layout() && !may_be_in_a_backup(cluster, dataset))
+      candidate.contents = std::move(index);
   } catch (const std::exception&) {
     return candidate;  // a pack may bring any header, and an export will say what is wrong with it
   }

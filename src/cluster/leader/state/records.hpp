@@ -317,6 +317,7 @@ struct DatasetRecord {
   std::optional<Step> follows;
   // Of joined records: their parts, which count for nothing once this one is kept.
   std::vector<DatasetId> replaces;
+  Index first_term = 0;  // of the leader that first recorded it; 0 if that was of 0.3.0 or earlier
   Copies copies;
   bool lists_former_holders = false;  // as releases up to 0.3.0 did not
   // A steady date. Every copy that a worker lost in a restart before then is marked as bad.
@@ -401,6 +402,8 @@ struct Ledger {
   FailureCount failures;
   std::vector<OrphanedEvent> unannounced;
   ScrubPlace scrubbed;
+  // The first term since all the coordinators were last down, as they are for a backup.
+  Index term_after_outage = 0;
   std::optional<KeepTarget> keep;
   TakenOrders keep_orders;
 };
