@@ -154,7 +154,7 @@ def test_a_damaged_or_partial_pack_is_refused_with_the_cause(old, case, tmp_path
         ("part-2*.data", lambda path: path.unlink(), "is missing"),
         ("part-1*.rows", lambda path: path.unlink(), "is missing"),
         ("part-1*.data", lambda path: path.write_bytes(path.read_bytes()[:-1]), "should have"),
-        ("part-2*.data", lambda path: flip(path, -1), "checksum of shard 3 of records"),
+        ("part-2*.data", lambda path: flip(path, -1), "checksum of shard 1 of records"),
         ("part-1*.data", lambda path: flip(path, 9), "checksum of shard 0 of save"),
         ("part-1*.rows", lambda path: flip(path, 100), "fails its checksum"),
         ("part-1*.index", lambda path: flip(path, 500), "fails its checksum"),
