@@ -26,6 +26,10 @@ TEST(EditedPacks, OneWithNoStepsBetweenSamplesOrSavesIsRefused) {
     EXPECT_EQ(reply.status, 400);
     EXPECT_THAT(reply.body.dump(), testing::HasSubstr("count of steps between samples"));
   }
+  const Reply no_stride = unpack_with([](Case& settings) {
+    settings.output.planes.emplace_back().stride = {1, 0, 1};
+  });
+  EXPECT_THAT(no_stride.body.dump(), testing::HasSubstr("stride of a plane or box"));
   EXPECT_EQ(unpack_with([](Case&) {}).status, 200);
 }
 

@@ -50,6 +50,8 @@ void require_possible(const JobSpec& spec) {
               is_period(output.probe_every_steps) &&
               std::ranges::all_of(output.planes, is_period, &PlaneSettings::every_steps),
           "count of steps between samples, saves or records");
+  for (const PlaneSettings& plane : output.planes)
+    require(std::ranges::all_of(plane.stride, is_period), "stride of a plane or box");
   require(spec.file_name.size() <= kLongestLabel, "file name");
 }
 
