@@ -118,10 +118,10 @@ def try_bug(build, link, name, file, old, new):
     source, count = re.subn(pattern, lambda _: new, Path(entry["file"]).read_text(), count=1)
     assert count == 1, f"{file} no longer has: {old}"
     with tempfile.TemporaryDirectory() as scratch:
-        (Path(scratch) / file).write_text(source)
+        (Path(scratch) / "bug.cpp").write_text(source)
         compiler = shlex.split(entry["command"])
         compiler = compiler[:compiler.index("-o")]
-        subprocess.run([*compiler, "-w", "-c", f"{scratch}/{file}", "-o", f"{scratch}/bug.o"],
+        subprocess.run([*compiler, "-w", "-c", f"{scratch}/bug.cpp", "-o", f"{scratch}/bug.o"],
                        cwd=build, check=True)
         # An object that is named first takes the place of the library's own.
         linker = link.replace("-o leader_tests", f"{scratch}/bug.o -o {scratch}/tests")
