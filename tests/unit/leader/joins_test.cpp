@@ -1,4 +1,5 @@
 // A job's records are joined into few datasets, and no step's are ever less safe for it.
+#include "leader/failing_repairs.hpp"
 #include "leader/output_oracle.hpp"
 #include "leader/weak_saves.hpp"
 
@@ -78,6 +79,34 @@ TEST_F(Joins, OneThatHasLostCopiesDoesNotTakeItsPartsPlace) {
   }
   world_.watchers.emplace_back([&](bool) { ASSERT_FALSE(world_.store.kept.contains(lost)); });
   world_.run_until([&] { return !world_.store.kept.contains(parts[0]); }, 300);
+}
+
+// The parts stay in the store for a moment longer, but no export lists them any more.
+TEST_F(Joins, OneThatIsSaferThanItsPartsGivesTheJobItsProtectionAtOnce) {
+  ProtectionAudit audit(world_);
+  const auto is_safest = [&] { return world_.status(job_)["protection"]["workers"] == 3; };
+  start(kEndless, 61);
+  world_.run_until([&] { return kept().size() == 2; }, 100);
+  const DatasetId weak = kept()[0];
+  fail_repairs(world_, weak);
+  world_.crash(world_.machines.all.at(world_.store.manifest(weak)->shards[0].placement.owner));
+  world_.run_until(std::not_fn(is_safest), 5);
+  world_.run_until(is_safest, 100);
+  EXPECT_TRUE(world_.store.kept.contains(weak));
+  const std::vector<DatasetId> listed = world_.ask("hold", job_).body["records"];
+  EXPECT_EQ(std::ranges::count(listed, weak), 0);
+}
+
+TEST_F(Joins, OneThatLosesAHolderIsRepairedBesideItsPartsAndTakesTheirPlace) {
+  ProtectionAudit audit(world_);
+  start(kEndless, 200);
+  world_.run_until([&] { return pending().has_value(); }, 300);
+  const DatasetId joined = *pending();
+  Machine& owner = world_.machines.all.at(world_.store.manifest(joined)->shards[0].placement.owner);
+  world_.crash(owner);
+  world_.machines.wipe(owner);
+  world_.run_until([&] { return world_.store.kept.contains(joined); }, 300);
+  EXPECT_TRUE(world_.machines.is_whole(*world_.store.manifest(joined)));
 }
 
 TEST_F(Joins, AHoldKeepsThePartsThatItListed) {

@@ -16,6 +16,18 @@ Index losses_survived(const Placement& placement, std::span<const Machine* const
   return owners > 0 ? std::max<Index>(spare + 1, 0) : spare;
 }
 
+// Whether other records among `kept` have all the steps of these, and more.
+bool is_part_of_a_join(const Store& store, const DatasetId& id, std::span<const DatasetId> kept) {
+  const auto follows = [&](const DatasetId& one) {
+    return recorded_in(*store.manifest(one)).first;
+  };
+  return id.kind == DatasetKind::records && std::ranges::any_of(kept, [&](const DatasetId& other) {
+           return other.kind == DatasetKind::records && other.step >= id.step &&
+                  follows(other) <= follows(id) &&
+                  other.step - follows(other) > id.step - follows(id);
+         });
+}
+
 }  // namespace
 
 const Manifest* start_of(const Store& store, const JobId& job) {
@@ -93,8 +105,9 @@ void ProtectionAudit::check(const JobId& job, const Json& status) {
     const std::optional<leader::DatasetAccess> access = world_.leader().dataset(id);
     if (!access) continue;
     const Protection survived = survived_by(*access->manifest);
-    require(survived >= claimed, "job {} is said to survive {} losses{}, but {} survives {}{}", job,
-            claimed.workers, claimed.rack ? " or a rack" : "", id.text(), survived.workers,
+    require(survived >= claimed || is_part_of_a_join(store, id, kept),
+            "job {} is said to survive {} losses{}, but {} survives {}{}", job, claimed.workers,
+            claimed.rack ? " or a rack" : "", id.text(), survived.workers,
             survived.rack ? " or a rack" : "");
     claims_ += claimed.workers > 0 ? 1 : 0;
   }
