@@ -13,19 +13,27 @@ constexpr Index kSteps = 100'000'000;
 // The parameter says whether the large job's layout is pinned.
 class Lending : public testing::TestWithParam<bool> {
  protected:
-  // The small jobs have asked long enough ago to borrow, once a leader's clock has jumped.
-  void lend_to(Index small_jobs) {
+  void start_large_job() {
     Case large = small_case(kRanks, kSteps, 200);
     large.grid = {6, 3, 160, 160, tanh_faces(16, 0)};
     large.resources.min_workers = GetParam() ? kRanks : 75;
     if (GetParam()) large.resources.layout = {10, 10};
     job_ = world_.submit(large);
     world_.run_until([&] { return world_.seen[job_].saved_step > 0; }, 600);
+  }
+
+  // They have asked long enough ago to borrow, once a leader's clock has jumped.
+  void queue_small_jobs(Index small_jobs) {
     for (Index number = 0; number < small_jobs; ++number)
       world_.submit(small_case(1, kSteps, 200), fmt::format("user{}", number % 40));
     world_.clock_offset += 600;
     world_.replace_leader(1);
     world_.run_for(20);
+  }
+
+  void lend_to(Index small_jobs) {
+    start_large_job();
+    queue_small_jobs(small_jobs);
     ASSERT_EQ(borrowers(), kSpares - 1);
   }
 
@@ -87,6 +95,41 @@ TEST_P(Lending, ABorrowerThatCannotSaveIsNotWaitedFor) {
   world_.run_for(8);
   ASSERT_EQ(world_.status(job_)["workers"], 0);
   world_.run_for(8);
+  expect_whole_in_attempt(2);
+}
+
+TEST_P(Lending, TwoLargeJobsThatLoseMachinesAtOnceBothHaveTheirSparesBack) {
+  for (Index number = 0; number < kRanks + kSpares; ++number) world_.machines.add();
+  world_.run_for(10);
+  start_large_job();
+  const JobId first = job_;
+  start_large_job();
+  const std::array jobs{first, job_};
+  queue_small_jobs(12);
+  ASSERT_EQ(borrowers(), 2 * (kSpares - 1));
+  std::vector<Machine*> lost;
+  for (const JobId& job : jobs) {
+    job_ = job;
+    for (const Index rank : {0, 30, 60}) lost.push_back(&member(rank));
+  }
+  for (Machine* const machine : lost) world_.crash(*machine);
+  world_.run_for(10);
+  for (const JobId& job : jobs) {
+    job_ = job;
+    expect_whole_in_attempt(2);
+  }
+}
+
+TEST_P(Lending, IdleWorkersThatLackTheMemoryDoNotTakeThePlaceOfItsSpares) {
+  for (Index number = 0; number < kSpares; ++number) {
+    world_.machine(number).info.memory_bytes = 1000;
+    world_.machines.add();
+  }
+  world_.run_for(10);
+  start_large_job();
+  queue_small_jobs(6);
+  for (Machine* const machine : {&member(0), &member(50)}) world_.crash(*machine);
+  world_.run_for(10);
   expect_whole_in_attempt(2);
 }
 

@@ -56,8 +56,11 @@ Index spares_in_reserve(const Job& job) {
 }
 
 bool could_be_spare(const Worker& worker, const Job& job) {
+  const WorkerInfo& info = worker.info();
+  const Index memory = job.run ? job.run->estimate.memory_bytes : 0;
   return worker.is_healthy() && !worker.leaving && !is_full(worker) &&
-         worker.has(job.next.attempt->arithmetic);
+         worker.has(job.next.attempt->arithmetic) &&
+         memory <= std::min(info.memory_bytes, info.solver_memory_bytes.value_or(memory));
 }
 
 Round::Round(Cluster& whole) : cluster(whole) {
