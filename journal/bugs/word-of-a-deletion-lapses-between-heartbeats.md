@@ -7,4 +7,4 @@ the words of all holders might never stand together.
 
 **Fix.** The limit follows the period of the calls.
 
-**Test.** None at that size.
+**Test.** `ArchivedSince.IsGivenUpInALargeClusterThoughItsLastHolderCallsLate` has 4,000 workers, since with leases the period passes 3 s only over 3,000.

@@ -71,6 +71,21 @@ TEST_F(ArchivedSince, IsGivenUpThoughTheLastWorkerCallsALaterLeader) {
   EXPECT_EQ(snapshots(), Json({20}));
 }
 
+// The workers of so large a cluster call seldom, and mostly to renew a lease.
+TEST_F(ArchivedSince, IsGivenUpInALargeClusterThoughItsLastHolderCallsLate) {
+  archive_the_first();
+  world.machines.stop(world.machine(0));
+  restore();
+  for (Index i = 0; i < 4000; ++i) world.machines.add("");
+  world.run_for(15);
+  for (Index i = 1; i < 4; ++i) world.machine(i).beat_at = world.now + 4;
+  world.run_for(3);
+  ASSERT_EQ(snapshots(), Json({10, 20}));
+  world.machines.start(world.machine(0));
+  world.run_for(0.75);  // so the others have yet to call again
+  EXPECT_EQ(snapshots(), Json({20}));
+}
+
 // Their folders are restored only after they have told the restored records what they lack.
 struct ArchivedSinceAWholeBackup : ArchivedSince, testing::WithParamInterface<bool> {};
 
