@@ -19,8 +19,8 @@ lie on a worker that is away. A dataset that is weaker than the cluster allows i
 `left_behind` could not simply go. Protection is shown by the durable manifest, and a repair may give the same worker another
 kind of copy, so the old one's verdict must outlast the new one's. It is now a column of the table.
 
-A copy is replaced in one place, which remembers its holder. Before, a shard that was uploaded again forgot them. One case is left
-where a holder is dropped before it confirms: when it is told to delete a fallback for room.
+A copy is replaced in one place, which remembers its holder. Before, a shard that was uploaded again forgot them. Two more cases
+of [a holder that was dropped before it confirmed](bugs/holder-forgotten-before-it-confirms.md) were mended later.
 
 ## What it gained
 

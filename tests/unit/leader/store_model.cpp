@@ -42,6 +42,13 @@ void check_commit(const Store& store, const Manifest& manifest, bool is_new, boo
           "{} committed before its rows", id.text());
 }
 
+bool is_a_start(const StoredState& state, const DatasetId& id) {
+  return std::ranges::any_of(state.files, [&](const auto& file) {
+    return file.first.starts_with(leader::kSpecPrefix) &&
+           leader::unpack<leader::JobSpec>(file.second).start == id;
+  });
+}
+
 }  // namespace
 
 std::vector<std::pair<NodeName, CopyId>> copies_of(const DatasetId& id, const ShardRecord& shard) {
@@ -108,15 +115,17 @@ bool Store::has_given_up(const DatasetId& id, const NodeName& node) const {
   const auto stored = state.records.find(std::string(leader::kProgressPrefix) + id.job);
   if (manifest(id) == nullptr || kept.contains(id) || stored == state.records.end()) return false;
   const auto progress = leader::unpack<leader::Progress>(stored->second);
-  if (progress.save == id ||
-      std::ranges::count(progress.fallbacks, std::optional(id), &leader::SavePoint::save) == 0)
-    return false;
+  const bool is_fallback =
+      std::ranges::count(progress.fallbacks, std::optional(id), &leader::SavePoint::save) > 0;
+  // The order may arrive after the job has let go of the fallback, and before its manifest goes.
+  const bool is_let_go =
+      id.kind == DatasetKind::save && id.step < progress.saved() && !is_a_start(state, id);
+  if (progress.save == id || !(is_fallback || is_let_go)) return false;
   const auto record =
       leader::unpack<leader::DatasetRecord>(state.files.at(leader::dataset_key(id)));
-  return !record.copies.is_former_holder(node) &&
-         std::ranges::all_of(record.manifest.shards, [&](const auto& shard) {
-           return !copy_on(shard.placement, node) || record.copies.is_bad(shard.rank, node);
-         });
+  return std::ranges::all_of(record.manifest.shards, [&](const auto& shard) {
+    return !copy_on(shard.placement, node) || record.copies.is_bad(shard.rank, node);
+  });
 }
 
 const Manifest* Store::manifest(const DatasetId& id) const {

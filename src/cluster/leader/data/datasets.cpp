@@ -29,9 +29,18 @@ bool is_set_aside_on(const Cluster& cluster, const Dataset& dataset, const Worke
   return is_set_aside(cluster, dataset) && dataset.set_aside_on.contains(worker.name());
 }
 
+// Whether each job that keeps the fallback has stored how safe its last save must now be made.
+bool are_stand_ins_durable(const Cluster& cluster, const DatasetId& fallback) {
+  return std::ranges::all_of(cluster.jobs, [&](const auto& entry) {
+    const Job& job = entry.second;
+    return !job.durable || !may_begin_at(*job.durable, fallback) ||
+           job.durable->progress.saved_protection == job.progress().saved_protection;
+  });
+}
+
 bool is_dead(const Cluster& cluster, const DatasetId& id, const Worker& worker) {
   if (const Dataset* const dataset = find(cluster.datasets, id))
-    return is_set_aside_on(cluster, *dataset, worker) &&
+    return is_set_aside_on(cluster, *dataset, worker) && are_stand_ins_durable(cluster, id) &&
            Json(dataset->durable->copies) == Json(dataset->next.copies);
   if (cluster.lost_datasets.contains(id)) return false;
   // An upload's `attempt` is the term of the only leader that can make its dataset.
@@ -70,8 +79,7 @@ void question_copies(Dataset& dataset, const NodeName& node) {
 }
 
 // Returns whether that is news of a copy that the manifest names.
-bool lose_copies(Cluster& cluster, Dataset& dataset, const NodeName& node) {
-  if (dataset.next.copies.drop_former_holder(node)) on_marked(cluster, dataset);
+bool mark_copies_bad(Cluster& cluster, Dataset& dataset, const NodeName& node) {
   bool is_news = false;
   for (const Rank rank : shards_on(dataset, node))
     is_news |= dataset.next.copies.mark_bad(rank, node);
@@ -79,6 +87,12 @@ bool lose_copies(Cluster& cluster, Dataset& dataset, const NodeName& node) {
   question_copies(dataset, node);
   on_marked(cluster, dataset);
   return true;
+}
+
+// For a node that is known to have none. Returns whether the manifest counted on any.
+bool lose_copies(Cluster& cluster, Dataset& dataset, const NodeName& node) {
+  if (dataset.next.copies.drop_former_holder(node)) on_marked(cluster, dataset);
+  return mark_copies_bad(cluster, dataset, node);
 }
 
 void count_damage(Cluster& cluster, Worker& worker, const DatasetId& id, const std::string& what) {
@@ -265,7 +279,11 @@ bool set_aside(Cluster& cluster, Dataset& dataset, Worker& worker) {
   dataset.set_aside_as_of = cluster.health_changes;
   dataset.set_aside_on.insert(worker.name());
   cancel_repairs(cluster, dataset);
-  lose_copies(cluster, dataset, worker.name());
+  mark_copies_bad(cluster, dataset, worker.name());
+  if (!dataset.next.copies.is_former_holder(worker.name())) {
+    dataset.next.copies.add_former_holder(worker.name());
+    on_marked(cluster, dataset);
+  }
   if (std::ranges::count(worker.unlisted, dataset.id()) > 0) return false;
   worker.unlisted.push_back(dataset.id());
   return true;
@@ -305,6 +323,8 @@ void take_new_copies(Cluster& cluster, Dataset& dataset, const DatasetRecord& ma
     dataset.next.copies.add_former_holder(node);
   for (const ShardRecord& shard : made.manifest.shards) put_shard(cluster, dataset, shard);
   for (const auto& [rank, node] : made.copies.bad()) dataset.next.copies.mark_bad(rank, node);
+  for (const NodeName& node : made.copies.former_holders())
+    dataset.next.copies.add_former_holder(node);
   dataset.care.clear();
   dataset.strays = {};
   dataset.set_aside_as_of = -1;
@@ -362,8 +382,11 @@ void discount_restarted(const Cluster& cluster, DatasetRecord& record, double si
     if (worker.record.restarted > since) restarted.insert(name);
   if (restarted.empty()) return;
   for (const ShardRecord& shard : record.manifest.shards)
-    for (const NodeName& node : nodes_of(shard.placement))
-      if (restarted.contains(node)) record.copies.mark_bad(shard.rank, node);
+    for (const NodeName& node : nodes_of(shard.placement)) {
+      if (!restarted.contains(node)) continue;
+      record.copies.mark_bad(shard.rank, node);
+      record.copies.add_former_holder(node);  // since the copy may just as well be there
+    }
 }
 
 void take_damage(Cluster& cluster, std::span<const Damage> damage) {
@@ -409,6 +432,7 @@ void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inv
         dataset != nullptr && !std::ranges::binary_search(inventory, id)) {
       doubt_copies(cluster, *dataset, worker.name());
       forget_strays_on(*dataset, worker.name());
+      if (is_set_aside_on(cluster, *dataset, worker)) lose_copies(cluster, *dataset, worker.name());
     }
   worker.inventory = std::move(inventory);
   worker.unlisted.clear();
@@ -422,7 +446,8 @@ void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inv
   if (cluster.now - worker.checked_at < kInventoryLagSeconds) return;
   worker.checked_at = cluster.now;
   for (auto& [id, dataset] : cluster.datasets) {
-    const bool is_overdue = cluster.now - dataset.changed_at >= kInventoryLagSeconds &&
+    const bool is_overdue = dataset.durable &&
+                            cluster.now - dataset.changed_at >= kInventoryLagSeconds &&
                             (dataset.nodes.contains(worker.name()) ||
                              dataset.next.copies.is_former_holder(worker.name()));
     if (!dataset.deleted && (is_first || is_overdue) && !has_listed(worker, id) &&

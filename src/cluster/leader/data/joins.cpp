@@ -5,6 +5,7 @@
 
 #include "analysis/records/records.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/data/kept_copies.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/machines/disks.hpp"
@@ -255,14 +256,18 @@ void let_parts_go(Cluster& cluster) {
           stop_keeping(cluster, part);
 }
 
-// What is sure of it, against all that any part may still give.
+// What is sure of it, against all that any part may still give. A repair leaves the copies of
+// absent workers out of the manifest, so a part with former holders may be as safe as any can be.
 bool is_as_safe_as_its_parts(const Cluster& cluster, const Dataset& joined) {
   const auto staying = nodes_where(
       cluster, [](const Worker& worker) { return !worker.record.down && !worker.record.drained; });
   const Protection sure = weakest(joined.protection.value(), protection_on(joined.next, staying));
   const std::vector<StorageNode> listed = listed_nodes(cluster);
-  return std::ranges::all_of(joined.next.replaces, [&](const DatasetId& part) {
-    return sure >= protection_on(cluster.datasets.at(part).next, listed);
+  const bool is_safest = sure >= most_that_is_asked(cluster);
+  return std::ranges::all_of(joined.next.replaces, [&](const DatasetId& id) {
+    const DatasetRecord& part = cluster.datasets.at(id).next;
+    return sure >= protection_on(part, listed) &&
+           (is_safest || part.copies.former_holders().empty());
   });
 }
 
