@@ -150,9 +150,6 @@ bool Publication::refresh(Cluster& cluster, const Job& job) {
     std::ranges::move(JobSheet::pages_of(meshes), std::back_inserter(pages_));
   }
   if (basis_.attempt != before.attempt || basis_.spec != before.spec) refresh_task(job);
-  if (basis_.beginning && before.beginning &&
-      basis_.beginning->manifest.shards.size() != before.beginning->manifest.shards.size())
-    shared_part_.reset();
   // Between attempts the rest stays as it was, for the next will want most of it.
   if (basis_.is_live || !sheet_) refresh_beginning(job);
   if (basis_.is_live) refresh_posts(cluster, job);
@@ -182,7 +179,8 @@ void Publication::refresh_beginning(const Job& job) {
     shared_part_.reset();
   } else {
     const Manifest& whole = basis_.beginning->manifest;
-    if (!shared_part_ || shared_part_->id != whole.id)
+    if (!shared_part_ || shared_part_->id != whole.id ||
+        sources_.shards != std::ssize(whole.shards))
       sources_ = find_sources(whole, *task_, job.durable->progress.save.has_value());
     shared_part_ = {whole.id, whole.header};
     for (const Index place : sources_.shared)

@@ -72,7 +72,7 @@ Sources find_sources(const Manifest& beginning, const SheetTask& task, bool resu
   const ShardIndex index(beginning);
   const Grid& grid = task.settings.grid;
   const Index ranks = task.layout.ranks();
-  Sources sources;
+  Sources sources{.shards = std::ssize(beginning.shards)};
   std::vector<Index> readers(beginning.shards.size());
   for (Rank rank; rank.value < ranks; ++rank) {
     const Box block = task.layout.block(rank, grid);

@@ -9,6 +9,7 @@ namespace millrace::leader {
 struct Sources {
   std::vector<Index> shared;               // that every rank needs
   std::vector<std::vector<Index>> others;  // by rank
+  Index shards = 0;                        // how many the manifest had; another shifts the places
 };
 
 // The same as Manifest::part_for gives, without a pass over all shards for each rank.
