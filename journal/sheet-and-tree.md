@@ -69,6 +69,9 @@ These lost by arithmetic, and were not measured.
   twice. A summary now names the one before it.
 - I thought that the leader's check for old records needed only a worker's first heartbeats. It also counts a witness as
   gone when it falls silent, so leases had to reach it.
+- At first the last worker simply took the place of a lost one. If it had been below that one, it became the relay of its own
+  relay, which heard first. Each then waited for the other until it doubted the leader, in the middle of a recovery. The heap
+  now keeps its order at a loss, so a relay has always arrived before its workers, whichever letters they have had.
 - The case's page was sent again at every recovery, because an empty list of step sizes still named its first step.
 
 ## Measured

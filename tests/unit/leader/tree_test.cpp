@@ -1,8 +1,11 @@
 // The workers' tree only hastens, and never condemns.
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "analysis/converted.hpp"
 #include "cluster/leader/dispatch/sources.hpp"
+#include "cluster/leader/dispatch/tree_shape.hpp"
 #include "grid/kept_heights.hpp"
 #include "leader/world.hpp"
 
@@ -73,7 +76,21 @@ INSTANTIATE_TEST_SUITE_P(Each, RelayFaults,
 TEST_F(Relays, AnotherTakesThePlaceOfOneThatIsLost) {
   world.crash(top);
   expect_no_harm_to_the_others();
-  EXPECT_EQ(world.tree.relay_of(world.machine(2)), &world.machine(10));
+  EXPECT_EQ(world.tree.relay_of(world.machine(2)), nullptr);
+  EXPECT_EQ(world.tree.relay_of(world.machine(3)), &world.machine(2));
+}
+
+// The last worker is below the second. In its place it would relay for its own relay.
+TEST_F(Relays, NoTwoWaitForEachOtherAfterALoss) {
+  world.crash(world.machine(1));
+  for (const double end = world.now + 5; world.now < end; world.tick())
+    for (Index i = 2; i < 11; ++i) {
+      Machine* const relay = world.tree.relay_of(world.machine(i));
+      ASSERT_TRUE(relay == nullptr || world.tree.relay_of(*relay) != &world.machine(i)) << i;
+    }
+  for (Index i = 5; i < 11; ++i)
+    EXPECT_EQ(world.tree.relay_of(world.machine(i)) == nullptr,
+              world.status(job)["nodes"][0] == world.machine(i).info.name);
 }
 
 TEST_F(Relays, AReportThatWasHeldUpBringsNobodyBackFromTheDead) {
@@ -103,6 +120,31 @@ TEST_F(Relays, WithoutFaultsAllHearOfARevocationAtOnce) {
   const Index era = world.leader().era();
   EXPECT_TRUE(world.leader().honours_rights_before(era));
   EXPECT_LE(world.run_until([&] { return !world.leader().honours_rights_before(era); }, 60), 0.5);
+}
+
+TEST(TreeShape, EveryRelayArrivedEarlierAndEveryMoveIsTold) {
+  std::mt19937 random(1);
+  leader::TreeShape shape(3);
+  std::map<NodeName, NodeName> told;  // the names rise with the order of arrival
+  const auto relay_of = [&](const NodeName& worker) {
+    const NodeName* const relay = shape.relay_of(worker);
+    return relay != nullptr ? *relay : NodeName();
+  };
+  for (Index turn = 1000; turn < 3000; ++turn) {
+    if (random() % 100 >= told.size()) {
+      const NodeName name = std::to_string(turn);
+      shape.add(name);
+      told[name] = relay_of(name);
+    } else {
+      const auto gone =
+          told.extract(std::next(told.begin(), static_cast<Index>(random() % told.size())));
+      for (const NodeName& moved : shape.remove(gone.key())) told.at(moved) = relay_of(moved);
+    }
+    for (const auto& [worker, relay] : told) {
+      ASSERT_EQ(relay, relay_of(worker));
+      ASSERT_LT(relay, worker);
+    }
+  }
 }
 
 TEST(Roster, ALargeOneIsStoredAsChangesAndEachLeaderReadsTheSame) {
