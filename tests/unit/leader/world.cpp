@@ -249,12 +249,19 @@ void World::check_assignment(const Assignment& assignment) {
           from, seen[job].saved_step);
   const std::vector<Row>& log = store.logs[job];
   // An assignment can be sent again once the attempt has added to the log.
-  require(!assigned_.insert(assignment.id).second || assignment.shown.value == std::ssize(log),
+  require(!assigned_.emplace(assignment.id, assignment.layout).second ||
+              assignment.shown.value == std::ssize(log),
           "job {} would not recompute every row that was shown", job);
   const ResourceSettings& resources = assignment.settings.resources;
   const std::array shape{assignment.layout.in_x(), assignment.layout.in_z()};
   require(shape == resources.layout.value_or(shape), "job {} left its pinned layout", job);
-  require(assignment.layout.ranks() >= resources.min_workers.value_or(1),
+  // Unsaved steps need their own layout, even if a resize has asked for more workers since.
+  const bool repeats_steps =
+      assignment.shown.value > from && std::ranges::any_of(assigned_, [&](const auto& entry) {
+        const auto& [id, layout] = entry;
+        return id.job == job && id.attempt < assignment.id.attempt && layout == assignment.layout;
+      });
+  require(repeats_steps || assignment.layout.ranks() >= resources.min_workers.value_or(1),
           "job {} runs on too few workers", job);
 }
 

@@ -126,7 +126,7 @@ class World {
   std::map<NodeName, Link> links_;
   std::map<Index, Sent> requests_;
   std::set<JobId> deletable_;
-  std::set<AttemptId> assigned_;
+  std::map<AttemptId, Layout> assigned_;
   // The latest step at which a job's last save, its output or another's start could not be read.
   // Only for that may it be rebuilt.
   std::map<JobId, Index> lost_saves_;
