@@ -76,6 +76,17 @@ Workers idle_for(const Round& round, const Job& job, bool is_head) {
   return borrows ? round.all_but_reserves() : round.free;
 }
 
+// With `workers`, once the jobs that owe it theirs have made way.
+bool could_do_with(Round& round, Job& job, Index least, Workers workers,
+                   const std::function<bool(const Job&)>& owes) {
+  std::ranges::copy(round.open_to(job, round.coming), std::back_inserter(workers));
+  std::vector<Job*> debtors;
+  for (Job* const other : round.running)
+    if (other->run && (other->life().stop() == Stop::yield || owes(*other)))
+      debtors.push_back(other);
+  return crew_without(round, job, least, std::move(workers), debtors).has_value();
+}
+
 }  // namespace
 
 void serve_queue(Round& round) {
@@ -136,9 +147,13 @@ void serve_queue(Round& round) {
                             ? job.spec().fewest
                             : std::min(capacity, std::max(round.not_full, job.spec().fewest));
     Workers open = round.open_to(job, idle);
+    const auto owes = [&](const Job& other) {
+      return has_passed(other, job) || (is_displaced(job) && has_borrowed(other, job));
+    };
     // Otherwise it would stop just enough other jobs to fail on the same machine again.
     if (Workers sound = without_offenders(round, job, open);
-        capacity - least >= std::ssize(open) - std::ssize(sound))
+        sound.size() < open.size() && capacity - least >= std::ssize(open) - std::ssize(sound) &&
+        could_do_with(round, job, least, sound, owes))
       open = std::move(sound);
     if (const auto crew = crew_without(round, job, least, open, {})) {
       if (head != nullptr) mark_overtaken(round.cluster, *head);
@@ -151,9 +166,7 @@ void serve_queue(Round& round) {
     keep_waiting(round.cluster, job, is_displaced(job), reason_to_wait(round, job, open, least));
     if (head != nullptr) continue;
     head = &job;
-    const std::optional<Index> stopped = make_way(round, job, least, open, [&](const Job& other) {
-      return has_passed(other, job) || (is_displaced(job) && has_borrowed(other, job));
-    });
+    const std::optional<Index> stopped = make_way(round, job, least, open, owes);
     if (stopped > 0) mark_overtaken(round.cluster, job);
     if (stopped) round.free.clear();
   }
