@@ -77,3 +77,6 @@ In the real solver, with the term alone, the first event gave:
 
 On 4.1 billion points the worst cell's speed in the plane was at least 168 in the median step, and 217 in the worst. At a step of 0.0115 those are Courant numbers of 1.9 and 2.5, so the
 limit of 2.6 should seldom bind. That is an estimate. No box above 71 million points has run with the cure, and the tail of the divergence there is not known, so the limit of 8 may yet bind.
+
+With the long step and both cures, those 71 million points took steps of 0.0083 near time 0.8, where 4.4 million took about 0.011. The larger box's broad lag is 106 to 108 then, which
+allows just that. So on such cells the limit of 0.9 on the broad lag takes the long step's gain. The run at 0.0115 had a broad lag of 1.23 and stayed sound, so that limit is the next to try.

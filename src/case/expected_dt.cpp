@@ -21,7 +21,7 @@ constexpr double kGrowthPerDecade = 1.4;
 // The broad lag of thin cells peaks at this height, where it is that of these u, v and w. All are
 // in wall units.
 constexpr double kHeightOfLag = 30;
-constexpr std::array kBroadGusts{4.3, 0.65, 2.25};
+constexpr std::array kBroadGusts{4.5, 0.68, 2.4};
 
 bool stays_laminar(const Case& settings) {
   const FlowSettings& flow = settings.flow;
