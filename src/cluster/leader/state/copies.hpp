@@ -43,8 +43,7 @@ class Copies {
   void on_durable(const std::set<Rank>& moved);
 
   void add_former_holder(const NodeName& node) { holders_[node].is_former = true; }
-  // Once it has reported that it has none, its disk is gone, or it is told to delete them for room.
-  // Returns whether it was one.
+  // Once it has reported that it has none, or its disk is gone. Returns whether it was one.
   bool drop_former_holder(const NodeName& node);
 
  private:
