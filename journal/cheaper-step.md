@@ -106,3 +106,18 @@ Counted from the code, for 34 x 28 pencils; nothing here was timed or changed.
 So with no work a step is 9 rounds, and the totals set that. Joining x and z at once would save none, and the corner terms need the
 joins in order anyway. Totals that rode on the joins' messages would make it 5 rounds, but they are 25 KB at 512 planes, in each of about twenty messages, and
 every rank would add them in another order. A tree of three levels of ten, whose top exchanges all to all, would make it 6. It needs links between ranks that share no line.
+
+## Everything together, on a whole machine
+
+689df3fb against e779602d, which also has [the long step](turbulent-step.md), [the cure for bursts](bursts.md), encryption and the checks. A quiet 32-core machine ran them in
+turn, three times each. The first three rows are `millrace bench` on 384 x 512 x 360 cells from a `synthetic` start, from about time 0.7 to 1.3, which is not yet developed flow.
+
+| | dt, old and new | ms a step, old | New | Time an hour, new over old |
+| --- | --- | --- | --- | --- |
+| First cell 0.3, mixed, 32 ranks | 0.00825, 0.00825 | 278, 253, 256 | 243, 238, 244 | 1.06 |
+| Natural, mixed, 32 threads | 0.00875, 0.0112 | 128, 123, 124 | 139, 136, 137 | 1.17 |
+| Natural, double, 32 ranks | 0.00875, 0.0112 | 351, 369, 369 | 340, 348, 360 | 1.36 |
+| `run cases/demo.toml`, by its wall time | 0.061, 0.082 | 6.9, 6.5, 6.5 | 8.1, 7.9, 8.0 | 1.07 |
+
+So the aim of 1.5 is missed, and the trials on one core misled in two ways. On thin wall cells the step has not grown at all, presumably for the limit on the broad lag.
+And with many threads a step is dearer. In the second row the correction, which now has the term for gusts, went from 29 to 37 ms.

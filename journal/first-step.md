@@ -1,0 +1,26 @@
+# The wait for the first step
+
+**The problem.** A `synthetic` start was reported to take as long as 25 to 50 steps, and a restore 13. The aim was to halve both.
+
+`perf` on four ranks of 96 x 512 x 90 in mixed precision, over the set-up and two steps, gave 34% to the eddies' spline and 18% to the kernel's clearing
+of new pages. Each of a dozen families of eddies was blended along x for every cell, one value at a time. The start was also made in four temporaries of the
+whole block, in double, which are 32 bytes a point beside a solver's 65.
+
+| Change | By itself |
+| --- | --- |
+| A lattice's layer is blended along x once, when it is first needed. The blends in y and z are then sums of whole rows, in vectors | The spline's samples fell from 5,500 to about 1,000 |
+| The disturbance is written straight into the fields, in strips that keep the lattices in the cache, and is split from its mean there | No temporary unless there is a scalar. I could not time it: on the busy machine, clearing fewer pages took 40% *more* samples in the next run |
+
+Making one component at a time would have needed only one temporary, but each component needs two of the three potentials, so it doubles the spline. It was not built.
+
+`benchmarks/solver/first_step.py`, on a quiet 32-core machine, with 384 x 512 x 360 cells in mixed precision and eight threads, in turn:
+
+| Seconds | 689df3fb | e779602d |
+| --- | --- | --- |
+| From `submit` to the first row | 2.95, 2.22, 2.19 | 1.57, 1.59, 1.63 |
+| From `resume` to the next row | 0.70, 0.67, 0.68 | 0.73, 0.75, 0.71 |
+| A step | 0.33, 0.26, 0.26 | 0.25, 0.27, 0.28 |
+
+**Neither is halved.** A start takes 0.71 of the time, and a restore 1.08. On that machine they were 8 and 2.6 steps to begin with, so the reported figures were mostly
+a virtual machine's slow first touch of pages. What is left of a start is four sweeps with their solves, two to project the field and two to find the first pressure, and
+the two steps before a row can be shown. A restore is little more than those two steps. The eigenvectors and the rings' decays, both in long double, are 7% of the set-up's profile.
