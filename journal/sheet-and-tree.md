@@ -108,3 +108,23 @@ Started 650 at a time, all 10,400 did join, while the machine's load was eight t
 So the job recovers, which 0.3.0's did not, and every other aim is missed. The bytes suggest that thousands of starved workers had left
 their relays, and were each sent the sheet's pages directly. That was not counted, and the leader was not profiled. The run needs
 repeating on a quiet machine.
+
+## On a quiet machine
+
+ddf26eb7 on 32 cores that ran nothing else, three runs at each size. `perf` watched two of the large ones. Orders are timed from the kill.
+
+| | 1,000 | 10,000 | Aim |
+| --- | --- | --- | --- |
+| Stepping: per cent of a core | 3.7, 2.6, 3.1 | 11.2, 7.6, 9.1 | 5 |
+| Memory after two saves, MB | 89, 89, 90 | 588, 582, 592 | 400 |
+| Last shard to commit, s | 0.14 to 0.30 | 0.95 to 1.30 | 0.5 |
+| A crash: all have orders, s | 4.46, 0.35, 0.37 | 6.00, 1.71, 1.75 | 2 |
+| The leader's work for it, s | 0.38, 0.10, 0.14 | 1.73, 0.89, 0.91 | 0.5 |
+| Sent for it, MB | 0.89, 0.34, 0.34 | 1.18, 0.24, 0.24 | 2 |
+| A rack: all have orders, s | 0.36, 0.34, 0.45 | 1.68, 2.10, 8.25 | 2 |
+| A new leader answers, s | | 2.7, 3.4, 2.7 | 5 |
+| A cold start steps, s | | 25.4, 28.6 | 20 |
+
+Every loss made one attempt, also with a tenth of a core. The slow recoveries look like a timeout, and were not traced. They predate the mend of relays that served
+each other. In a cold start the leader sent 750 to 850 MB and peaked at 2.4 GB. The one run that then waited for full protection gave up after 90 s, and the cause is not known.
+A third of a crash's work is in `schedule`, and walks and lookups in maps by name are 29% of all of it.

@@ -8,7 +8,10 @@ namespace millrace::inline client {
 
 SnapshotDrain::SnapshotDrain(const Client& client, FolderUser user, Path folder,
                              ExportOptions options)
-    : client_(client), user_(std::move(user)), folder_(std::move(folder)), options_(options) {}
+    : client_(client),
+      user_(std::move(user)),
+      folder_(std::move(folder)),
+      options_(std::move(options)) {}
 
 void SnapshotDrain::catch_up(const Json& status, const std::function<void(Step)>& written) {
   const std::vector<Step> listed = status.at("snapshots");
