@@ -87,6 +87,8 @@ class StepRecorder {
       if (!handling.back().outputs.empty())
         handling.back().relay->outputs = handling.back().outputs;
       handling.pop_back();
+    } else if (event.kind != MeshEvent::Kind::sent && event.kind != MeshEvent::Kind::taken) {
+      return;
     } else if (!handling.empty()) {
       handling.back().outputs.push_back(event);
     } else {

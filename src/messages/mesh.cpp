@@ -30,6 +30,7 @@ void Mesh::send(Rank to, Tag tag, Message message) {
 
 void Mesh::deliver(Rank from, Tag tag, Message message) {
   std::unique_lock lock(mutex_);
+  note({MeshEvent::Kind::arrived, from, tag});
   if (const auto found = handlers_.find(tag); found != handlers_.end()) {
     lock.unlock();
     return run(found->second, from, tag, std::move(message));
@@ -56,6 +57,7 @@ Index Mesh::wait_any(std::span<const Expected> expected) {
   if (ready) return *ready;
 
   const double began = monotonic_seconds();
+  note({MeshEvent::Kind::wait_began});
   lock.unlock();
   for (const Expected& one : expected) prepare(one.from, one.tag);
   lock.lock();
@@ -63,6 +65,7 @@ Index Mesh::wait_any(std::span<const Expected> expected) {
   for (const Expected& one : expected) stream(one.from, one.tag).awaited_in = waits_;
   changed_.wait(lock, [&] { return (ready = first_ready(expected)).has_value(); });
   ++waits_;
+  note({MeshEvent::Kind::wait_ended, expected[*ready].from, expected[*ready].tag});
   const double waited = monotonic_seconds() - began;
   seconds_waiting_ += waited;
   if (waited_) waited_(waited);
@@ -90,8 +93,13 @@ void Mesh::on_arrival(Tag tag, Handler handler) {
   }
 }
 
-void Mesh::abort(const std::string& why, std::optional<Rank> suspect) {
-  break_with(std::make_exception_ptr(MeshBroken(why, suspect)));
+void Mesh::abort(const std::string& why, std::optional<Rank> suspect, bool by_damage) {
+  break_with(std::make_exception_ptr(MeshBroken(why, suspect, by_damage)));
+}
+
+void Mesh::trace(std::function<void(const MeshEvent&)> tracer) {
+  const std::lock_guard lock(mutex_);
+  tracer_ = std::move(tracer);
 }
 
 void Mesh::break_with(std::exception_ptr error) {

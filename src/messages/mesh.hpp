@@ -30,9 +30,10 @@ constexpr Lane lane_of(Tag tag) { return static_cast<Lane>(tag.value % kLanes); 
 
 // Thrown by a Mesh once the attempt cannot go on.
 struct MeshBroken : std::runtime_error {
-  MeshBroken(const std::string& why, std::optional<Rank> peer)
-      : std::runtime_error(why), suspect(peer) {}
-  std::optional<Rank> suspect;  // whose link closed or fell silent, if that was the cause
+  MeshBroken(const std::string& why, std::optional<Rank> peer, bool damaged = false)
+      : std::runtime_error(why), suspect(peer), by_damage(damaged) {}
+  std::optional<Rank> suspect;  // whose link failed, if that was the cause
+  bool by_damage;               // whether a message from the suspect arrived damaged
 };
 
 struct Expected {
@@ -57,7 +58,7 @@ struct Packets {
 
 // For tools that study a step's pattern of waits.
 struct MeshEvent {
-  enum class Kind { sent, taken, handler_began, handler_ended };
+  enum class Kind { sent, arrived, wait_began, wait_ended, taken, handler_began, handler_ended };
   Kind kind;
   Rank peer;
   Tag tag;
@@ -107,7 +108,8 @@ class Mesh {
   virtual void prepare(Rank /*peer*/, Tag /*tag*/) {}
 
   // Makes every wait, present and future, throw MeshBroken. The first reason is kept.
-  void abort(const std::string& why, std::optional<Rank> suspect = std::nullopt);
+  void abort(const std::string& why, std::optional<Rank> suspect = std::nullopt,
+             bool by_damage = false);
 
   Traffic traffic() const;
   virtual Packets packets() { return {}; }
@@ -116,8 +118,8 @@ class Mesh {
   // How long, since the last call, this machine's own link to the network held up its messages.
   virtual double take_seconds_sending() { return 0; }
 
-  // Call it before any rank sends. `tracer` runs on the thread that causes the event.
-  void trace(std::function<void(const MeshEvent&)> tracer) { tracer_ = std::move(tracer); }
+  // Call it while no handler can run. `tracer` runs on the thread that causes the event.
+  void trace(std::function<void(const MeshEvent&)> tracer);
 
   // `observer` is given the length of each wait, on the thread that waited. It may be empty.
   void after_waits(std::function<void(double seconds)> observer) { waited_ = std::move(observer); }

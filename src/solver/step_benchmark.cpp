@@ -5,6 +5,7 @@
 #include "base/table.hpp"
 #include "messages/gather.hpp"
 #include "messages/reduction.hpp"
+#include "solver/message_trace.hpp"
 #include "solver/phase_meter.hpp"
 
 namespace millrace::inline solver {
@@ -52,7 +53,9 @@ class CostMeter {
 }  // namespace
 
 StepCosts benchmark_steps(const Case& settings, Team& team, const BenchmarkLength& length,
-                          ArraySource* velocity) {
+                          ArraySource* velocity, const Path& trace_folder) {
+  std::optional<MessageTrace> trace;
+  if (!trace_folder.empty()) trace.emplace(team);
   StepCosts costs;
   const double launched = monotonic_seconds();
   Simulation simulation(settings, team);
@@ -89,11 +92,13 @@ StepCosts benchmark_steps(const Case& settings, Team& team, const BenchmarkLengt
   const double time_before = simulation.flow().time;
   const double began = monotonic_seconds();
   for (bool stop = false; !stop;) {
+    if (trace) trace->note_step();
     const double now = monotonic_seconds();
     stop = step(team.rank() == Rank(0) && length.seconds && now - began >= *length.seconds);
     costs.step_seconds.push_back(monotonic_seconds() - now);
     if (!length.seconds) stop = std::ssize(costs.step_seconds) >= length.steps;
   }
+  if (trace) trace->note_step();
   finish_together();
   costs.seconds = monotonic_seconds() - began;
   costs.simulated_time = simulation.flow().time - time_before;
@@ -102,6 +107,7 @@ StepCosts benchmark_steps(const Case& settings, Team& team, const BenchmarkLengt
                                 simulation.flow().u.box().size());
   own.set_up_seconds = own_set_up_seconds;
   for (const Bytes& part : gather(team, encode(own))) costs.ranks.push_back(decode<RankCost>(part));
+  if (trace) trace->write(trace_folder);
   return costs;
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/file.hpp"
 #include "case/case.hpp"
 #include "case/row.hpp"
 #include "grid/view.hpp"
@@ -50,9 +51,10 @@ struct StepCosts {
 };
 
 // Starts from `velocity`, which is as for Simulation::start_from, or else from the case's built-in
-// start. Only rank 0's result is whole.
+// start. Only rank 0's result is whole. A MessageTrace goes to `trace_folder`, unless that is
+// empty.
 StepCosts benchmark_steps(const Case& settings, Team& team, const BenchmarkLength& length,
-                          ArraySource* velocity = nullptr);
+                          ArraySource* velocity = nullptr, const Path& trace_folder = {});
 
 MILLRACE_HAS_JSON(RankCost);
 

@@ -1,10 +1,13 @@
 """The commands that measure, and through them the mesh between real processes."""
 import contextlib
+import csv
 import json
 import signal
 import socket
 import subprocess
+import sys
 import time
+from pathlib import Path
 
 import pytest
 
@@ -71,6 +74,17 @@ def test_rank_0_reports_the_spread_of_every_rank(case):
     assert report["busiest_rank"] == report["ranks"][spread["min_rank"]]
     for rank in report["ranks"]:
         assert sum(rank["waits"].values()) == pytest.approx(rank["seconds_waiting"])
+
+
+def test_the_critical_path_of_a_trace_is_as_long_as_the_steps(case, tmp_path):
+    report = bench(case(), "--layout", "2x2", "--trace", tmp_path / "traces")
+    script = Path(__file__).parents[2] / "benchmarks" / "solver" / "critical_path.py"
+    table = subprocess.check_output([sys.executable, script, tmp_path / "traces"], text=True)
+    with open(tmp_path / "traces" / "rank-0.csv") as trace:
+        marks = [float(row["time"]) for row in csv.DictReader(trace) if row["event"] == "step"]
+    assert len(marks) == report["steps"] + 1
+    step = (marks[-1] - marks[0]) / report["steps"]
+    assert float(table.split()[0]) == pytest.approx(1e3 * step, abs=0.01)
 
 
 def test_a_start_file_is_repeated_to_fill_a_larger_box(case, tmp_path):

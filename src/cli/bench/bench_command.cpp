@@ -20,6 +20,7 @@ namespace {
 struct BenchOptions {
   Path case_file;
   Path start;
+  Path trace;
   std::optional<Index> workers;
   std::string layout;
   std::string pressure;
@@ -215,10 +216,11 @@ void print_table(const Json& report) {
 }
 
 StepCosts measure(const BenchOptions& options, const Case& settings, Team& team) {
-  if (options.start.empty()) return benchmark_steps(settings, team, options.length);
+  if (options.start.empty())
+    return benchmark_steps(settings, team, options.length, nullptr, options.trace);
   const StartField field = open_start_field(options.start, settings);
   return benchmark_steps(settings, team, options.length,
-                         regridded({field.grid}, *field.arrays, settings).get());
+                         regridded({field.grid}, *field.arrays, settings).get(), options.trace);
 }
 
 void bench(const BenchOptions& options) {
@@ -227,6 +229,7 @@ void bench(const BenchOptions& options) {
   if (!(options.length.seconds.value_or(1) > 0)) fail<BadInput>("--seconds must be positive");
   const Case settings = case_of(options);
   if (!options.start.empty()) open_start_field(options.start, settings);
+  if (!options.trace.empty()) create_folders(options.trace);
   run_ranks(options.ranks, layout_of(settings), settings.solver.exchange, [&](Team& team) {
     const StepCosts costs = measure(options, settings, team);
     if (team.rank() != Rank(0)) return;
@@ -253,6 +256,7 @@ Command bench_command() {
        {"--warm-up", &options->length.warm_up_steps, "Steps before the timed ones"},
        {"--steps", &options->length.steps, "Steps to time"},
        {"--seconds", &options->length.seconds, "Time steps for this long, instead of --steps"},
+       {"--trace", &options->trace, "A folder for each rank's record of its messages and waits"},
        {"--json", &options->json, "Print JSON"}},
       [options] { bench(*options); }};
   options->ranks.add_to(command.options);
