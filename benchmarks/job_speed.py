@@ -46,10 +46,12 @@ def follow(job: str, seconds: float, saves: float) -> tuple[list[Arrival], list[
         reader.start()
         deadline = time.monotonic() + seconds
         try:
-            while (time.monotonic() < deadline and watch.poll() is None
-                   and len(saves_in(statuses)) < saves):
+            while True:
+                has_ended = watch.poll() is not None
                 status = json.loads(millrace("status", job, "--json"))
                 statuses.append({"seen": time.time(), **status})
+                if has_ended or time.monotonic() > deadline or len(saves_in(statuses)) >= saves:
+                    break
                 time.sleep(1)
         finally:
             watch.terminate()
@@ -101,10 +103,12 @@ def summarise(submitted: float, arrivals: list[Arrival], statuses: list[dict[str
     (began, first), (ended, last) = timed[0], timed[-1]
     hours = (ended - began) / 3600
     gaps = sorted(later[0] - earlier[0] for earlier, later in zip(timed, timed[1:]))
+    last_save = statuses[-1]["last_save"]
     return {
         "layout_id": statuses[-1]["layout_id"],
         "attempts": statuses[-1]["attempt"],
         "seconds_to_first_step": round(arrivals[0][0] - submitted, 2),
+        "seconds_to_last_save": round(last_save["date"] - submitted, 2) if last_save else None,
         "steps": len(gaps),
         "mean_seconds_per_step": round((ended - began) / len(gaps), 4),
         "median_seconds_between_rows": round(statistics.median(gaps), 4),
