@@ -16,3 +16,6 @@ Only 1,000 can answer these:
 4. Does dt at four billion points stay within 5% of a small box's, and do the checks for wrong bits raise no false alarm there?
 5. What is the ratio to 0.3.0 on the main job, and what limits it?
 6. Do up to 10,000 real workers behave as the simulated ones did?
+
+A second start of 102 machines, for two minutes, asks what the first could not, since its rings were under 14 long: what a hop costs to
+an idle and to a busy machine, and whether the brief freezes are TCP's timeouts.
