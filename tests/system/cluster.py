@@ -187,6 +187,14 @@ class Cluster:
         """nodes(role="worker", job=None) gives the idle workers."""
         return [node for node in self.json("nodes") if wanted.items() <= node.items()]
 
+    def keep_workers_off_one_core(self):
+        """Hundreds would starve the coordinators, which elsewhere have machines of their own."""
+        cores = sorted(os.sched_getaffinity(0))[1:]
+        for worker in self.nodes(role="worker"):
+            for thread in os.listdir(f"/proc/{worker['pid']}/task"):
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread), cores)
+
     def wait_for(self, job, wanted="finished", timeout=120):
         """Waits for a state, or for wanted(status) to be true, and gives the status."""
         status = {}

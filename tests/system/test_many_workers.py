@@ -46,10 +46,13 @@ def test_many_workers_keep_the_bits_through_faults(start_cluster, case, tmp_path
     spares = math.ceil(WORKERS / RACKS) + 4
     with timing(f"cluster up with {SIDE * SIDE} + {spares} workers"):
         cluster = start_cluster(workers=SIDE * SIDE + spares, coordinators=3, racks=RACKS)
+    if WORKERS >= 100:
+        cluster.keep_workers_off_one_core()
 
     def submit(steps):
         return cluster.submit(case(
-            grid={"size": [6.283, 2, 3.142], "cells": [16, 4 * SIDE, 4 * SIDE], "stretch": 1.2},
+            grid={"size": [6.283, 2, 3.142], "cells": [max(16, 4 * SIDE), 4 * SIDE, 4 * SIDE],
+                  "stretch": 1.2},
             time={"steps": steps},
             checkpoint={"every_steps": 5},
             resources={"layout": [SIDE, SIDE]},

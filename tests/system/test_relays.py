@@ -1,7 +1,6 @@
 """Workers that relay for others are killed, frozen and cut off during saves and recoveries.
 
-MILLRACE_WORKERS=1000 pytest -s tests/system/test_relays.py runs it at full size, which needs about
-20 GB of memory and 18,000 threads.
+docs/testing.md says how to run it on hundreds of workers.
 """
 
 import json
@@ -50,11 +49,14 @@ def test_faults_of_relays_change_no_bit_and_condemn_nobody_else(
         settings = cluster.folder / "cluster.json"
         settings.write_text(json.dumps(json.loads(settings.read_text()) | {"branches": 2}))
         cluster.up()
+    else:
+        cluster.keep_workers_off_one_core()
 
     def submit(steps):
         """A save is in flight nearly all the time."""
         return cluster.submit(case(
-            grid={"size": [6.283, 2, 3.142], "cells": [16, 4 * SIDE, 4 * SIDE], "stretch": 1.2},
+            grid={"size": [6.283, 2, 3.142], "cells": [max(16, 4 * SIDE), 4 * SIDE, 4 * SIDE],
+                  "stretch": 1.2},
             time={"steps": steps}, checkpoint={"every_steps": 2},
             resources={"layout": [SIDE, SIDE]}))
 
