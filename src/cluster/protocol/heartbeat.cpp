@@ -4,8 +4,8 @@
 
 namespace millrace::inline protocol {
 
-MILLRACE_JSON(WorkerInfo, rebuilds, gives_verdicts, name, rack, boot_id, disk_id, storage, mesh,
-              pid, data_dir, build, fingerprint, threads, memory_bytes, solver_memory_bytes,
-              disk_bytes, moves_ranks, assignment_version, is_ephemeral)
+MILLRACE_JSON(WorkerInfo, name, rack, boot_id, disk_id, storage, mesh, pid, data_dir, build,
+              fingerprint, threads, memory_bytes, solver_memory_bytes, disk_bytes,
+              assignment_version, is_ephemeral)
 
 }  // namespace millrace::inline protocol

@@ -37,11 +37,8 @@ struct WorkerInfo {
   std::optional<Index>
       solver_memory_bytes;  // the most for one solver, under a limit on each process
   Index disk_bytes = 0;
-  bool moves_ranks = false;  // it can give or take a rank of a running attempt, without a save
   Index assignment_version = 1;
-  bool gives_verdicts = false;  // on each copy of a repair; and it can check another's shard
-  bool is_ephemeral = false;    // it loses its disk when it stops
-  bool rebuilds = false;        // its solvers heed Assignment::lost_shards
+  bool is_ephemeral = false;  // it loses its disk when it stops
   bool operator==(const WorkerInfo&) const = default;
 };
 

@@ -76,7 +76,6 @@ class Worker {
               .threads = options.threads,
               .memory_bytes = available_memory(),
               .solver_memory_bytes = memory_for_a_process(options.threads),
-              .moves_ranks = true,
               .assignment_version = kAssignmentVersion},
         keeper_(options.name, storage_, std::move(listeners.storage), key_),
         witness_(options.data / "testimony.json", key_),
@@ -89,8 +88,6 @@ class Worker {
               }),
         ranks_({{}, info_.name, storage_, key_.secret, options.threads, info_.mesh},
                {inbox_, network_, keeper_, port_, has_news_}) {
-    info_.gives_verdicts = true;
-    info_.rebuilds = true;
     info_.is_ephemeral = options.is_ephemeral;
     info_.disk_id = keeper_.disk_id();
     info_.disk_bytes = keeper_.total_bytes();

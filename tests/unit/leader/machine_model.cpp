@@ -52,9 +52,7 @@ Machine& Machines::add(const std::string& rack) {
                   .build = "a",
                   .memory_bytes = 4 * kGibibyte,
                   .disk_bytes = 16 * kGibibyte,
-                  .moves_ranks = true};
-  machine.info.assignment_version = kAssignmentVersion;
-  machine.info.gives_verdicts = machine.info.rebuilds = true;
+                  .assignment_version = kAssignmentVersion};
   wipe(machine);
   start(machine);
   return machine;
