@@ -98,7 +98,7 @@ class Life:
         figures["attempts"] = gauges().attempt - attempt + 1
 
     def settle(self) -> None:
-        wait_for(lambda: (self.status()["protection"] or {"workers": 3})["workers"] == 3, 1)
+        wait_for(lambda: (self.status()["protection"] or {"workers": 3})["workers"] >= 3, 1)
         time.sleep(3)
 
     def lose(self, group: str, how: signal.Signals = signal.SIGKILL) -> None:

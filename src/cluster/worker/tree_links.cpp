@@ -5,6 +5,12 @@
 #include "cluster/protocol/flat.hpp"
 
 namespace millrace::inline worker {
+namespace {
+
+// Nothing waits for it, and a relay that has just started may have many handshakes to make.
+constexpr Seconds kConnectTimeout{8};
+
+}  // namespace
 
 void TreeLinks::accept(const std::shared_ptr<Link>& link) {
   // The inbox outlives the network, and so may own no link.
@@ -29,39 +35,46 @@ void TreeLinks::accept(const std::shared_ptr<Link>& link) {
     });
   };
   link->start({on_frame, on_close});
+  // The greeting is an empty frame. It shows that the thread which relays is at work.
+  inbox_.post([known] {
+    if (const std::shared_ptr<Link> open = known.lock()) open->send({});
+  });
 }
 
-void TreeLinks::close_if_former() {
-  if (up_ && node_.parent() != up_to_) std::exchange(up_, nullptr)->close();
+void TreeLinks::call(const Address& relay) {
+  const std::shared_ptr<Link>& link = up_[relay] = network_.connect(relay, kConnectTimeout);
+  const auto if_current = [this, relay, known = std::weak_ptr(link)](std::function<void()> work) {
+    inbox_.post([this, relay, known, work = std::move(work)] {
+      if (up_.contains(relay) && up_.at(relay) == known.lock()) work();
+    });
+  };
+  const auto on_frame = [=, this](const Bytes& frame) {
+    if (frame.empty()) return if_current([=, this] { node_.on_greeting(relay); });
+    if_current([this, bulletin = unflatten<Bulletin>(frame)]() mutable {
+      on_bulletin_(std::move(bulletin));
+    });
+  };
+  const auto on_close = [=, this](const std::string& /*why*/) {
+    if_current([=, this] {
+      up_.erase(relay);
+      node_.on_link_closed(monotonic_seconds(), relay);
+    });
+  };
+  link->start({on_frame, on_close});
 }
 
 void TreeLinks::send(const Summary& summary) {
-  close_if_former();
-  if (!up_) {
-    up_to_ = node_.parent().value();
-    up_ = network_.connect(up_to_, Seconds(2 * kRelayPatienceSeconds));
-    const auto is_current = [this, known = std::weak_ptr(up_)] {
-      return up_ && up_ == known.lock();
-    };
-    const auto on_frame = [this, is_current](const Bytes& frame) {
-      inbox_.post([this, is_current, bulletin = unflatten<Bulletin>(frame)]() mutable {
-        if (is_current()) on_bulletin_(std::move(bulletin));
-      });
-    };
-    const auto on_close = [this, is_current](const std::string& /*why*/) {
-      inbox_.post([this, is_current] {
-        if (!is_current()) return;
-        up_.reset();
-        if (node_.parent() == up_to_) node_.leave_relay(monotonic_seconds());
-      });
-    };
-    up_->start({on_frame, on_close});
-  }
-  up_->send(flatten(summary));
+  up_.at(node_.parent().value())->send(flatten(summary));
 }
 
 void TreeLinks::tend(double now) {
-  close_if_former();
+  const std::optional<Address>& next = node_.next_relay();
+  std::erase_if(up_, [&](const auto& entry) {
+    const bool is_former = entry.first != node_.parent() && entry.first != next;
+    if (is_former) entry.second->close();
+    return is_former;
+  });
+  if (next && !up_.contains(*next)) call(*next);
   for (const auto& [child, bulletin] : node_.relay().take_bulletins(now)) {
     const auto found = down_.find(child);
     if (found == down_.end()) continue;

@@ -19,18 +19,17 @@ class TreeLinks {
   void accept(const std::shared_ptr<Link>& link);
   // To the node's parent, which must be a relay.
   void send(const Summary& summary);
-  // Sends what is owed to those below, and closes a link to a former relay.
+  // Sends what is owed to those below, calls the node's next relay, and hangs up on former ones.
   void tend(double now);
 
  private:
-  void close_if_former();
+  void call(const Address& relay);
 
   TreeNode& node_;
   Network& network_;
   Inbox& inbox_;
   BulletinHandler on_bulletin_;
-  std::shared_ptr<Link> up_;
-  Address up_to_;  // valid with `up_`
+  std::map<Address, std::shared_ptr<Link>> up_;  // to its relay, and to the next
   std::map<NodeName, std::shared_ptr<Link>> down_;
 };
 

@@ -9,7 +9,7 @@ namespace {
 
 // Doubled each time that the same relay fails again soon.
 constexpr double kLeastShunSeconds = 10;
-constexpr double kLongestShunSeconds = 300;
+constexpr double kLongestShunSeconds = 40;
 constexpr std::size_t kMostUnanswered = 64;
 
 std::pair<Index, Index> leader_of(const Common& common) { return {common.mark.era, common.term}; }
@@ -32,13 +32,34 @@ void TreeNode::restart(std::optional<Address> parent) {
   if (std::exchange(bulletins_, 0) > 0) relay_.restart();
 }
 
-void TreeNode::leave_relay(double now) {
-  if (!parent_) return;
-  const bool fails_again = shunned_ == parent_ && now < shunned_until_ + kLongestShunSeconds;
+void TreeNode::shun(double now, const Address& relay) {
+  const bool fails_again = shunned_ == relay && now < shunned_until_ + kLongestShunSeconds;
   shunned_seconds_ =
       fails_again ? std::min(2 * shunned_seconds_, kLongestShunSeconds) : kLeastShunSeconds;
-  shunned_ = parent_;
+  shunned_ = relay;
   shunned_until_ = now + shunned_seconds_;
+}
+
+void TreeNode::leave_relay(double now) {
+  if (!parent_) return;
+  shun(now, *parent_);
+  restart(std::nullopt);
+}
+
+void TreeNode::approach(std::optional<Address> relay) {
+  if (relay != next_relay_) is_greeted_ = false;
+  next_relay_ = std::move(relay);
+}
+
+void TreeNode::on_link_closed(double now, const Address& relay) {
+  if (relay == parent_) return leave_relay(now);
+  if (relay != next_relay_) return;
+  shun(now, relay);
+  approach(std::nullopt);
+}
+
+void TreeNode::begin_search() {
+  approach(std::nullopt);
   restart(std::nullopt);
 }
 
@@ -47,15 +68,18 @@ void TreeNode::tend(double now) {
     const double longest = kSearchAfterPeriods * common_.heartbeat_seconds +
                            kRelayPatienceSeconds / 2 + 2 * common_.backlog;
     if (!unanswered_.empty() && now - unanswered_.front().at > longest) doubts_leader_ = true;
-    if (doubts_leader_ || now - silent_since_.value_or(now) > kRelayPatienceSeconds)
-      return leave_relay(now);
+    // In a large cluster, the leader could not take all who leave relays that are merely busy.
+    const double patience = std::max(kRelayPatienceSeconds, common_.heartbeat_seconds / 2);
+    if (doubts_leader_ || now - silent_since_.value_or(now) > patience) return leave_relay(now);
   }
-  // It moves only with nothing on its way, which a report by the new path could overtake.
-  if (bulletins_ == 0 || !unanswered_.empty()) return;
+  if (bulletins_ == 0) return;
   const std::optional<Address>& named = own_.letter().relay;
-  const bool is_shunned = named == shunned_ && now < shunned_until_;
-  if (is_shunned ? parent_.has_value() : parent_ != named)
-    restart(is_shunned ? std::nullopt : named);
+  const bool wants_leader = !named || (named == shunned_ && now < shunned_until_);
+  approach(wants_leader || named == parent_ ? std::nullopt : named);
+  // It moves only with nothing on its way, which a report by the new path could overtake.
+  if (!unanswered_.empty() || !(wants_leader ? parent_.has_value() : is_greeted_)) return;
+  restart(next_relay_);
+  approach(std::nullopt);
 }
 
 Summary TreeNode::next_summary(double now) {

@@ -18,6 +18,9 @@ class TreeNode {
 
   // Where its summaries go. Nothing stands for the leader, or for all coordinators in a search.
   const std::optional<Address>& parent() const { return parent_; }
+  // The relay to which it will move once that has greeted it. So neither a slow handshake nor a
+  // relay that is out of reach keeps a report from the leader.
+  const std::optional<Address>& next_relay() const { return next_relay_; }
   const Common& common() const { return common_; }
   Index session() const { return session_; }
   Relay& relay() { return relay_; }
@@ -41,9 +44,10 @@ class TreeNode {
   std::optional<Orders> on_bulletin(double now, Bulletin bulletin);
   // A few times a second, and after a bulletin. It may change its parent.
   void tend(double now);
-  // Its link to its relay has closed.
-  void leave_relay(double now);
-  void begin_search() { restart(std::nullopt); }
+  // These two are of a link to any relay.
+  void on_greeting(const Address& relay) { is_greeted_ = is_greeted_ || relay == next_relay_; }
+  void on_link_closed(double now, const Address& relay);
+  void begin_search();
 
  private:
   struct Sent {
@@ -54,6 +58,9 @@ class TreeNode {
   };
 
   void restart(std::optional<Address> parent);
+  void shun(double now, const Address& relay);
+  void leave_relay(double now);
+  void approach(std::optional<Address> relay);
   Summary next_summary(double now);
   bool is_own(const Envelope& envelope) const;
   bool must_call_leader(const Bulletin& bulletin) const;
@@ -80,6 +87,8 @@ class TreeNode {
   std::optional<Digest> known_state_;  // the steady state that the leader has, if it has one
   bool has_lost_inventory_ = false;
   bool doubts_leader_ = false;
+  std::optional<Address> next_relay_;
+  bool is_greeted_ = false;         // by `next_relay_`
   std::optional<Address> shunned_;  // the last relay that failed it
   double shunned_until_ = 0;
   double shunned_seconds_ = 0;

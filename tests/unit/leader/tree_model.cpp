@@ -23,19 +23,21 @@ Machine* Tree::relay_of(Machine& machine) {
 }
 
 void Tree::close_links_to(double now, const Machine& machine) {
-  for (auto& [name, other] : machines_.all)
-    if (relay_of(other) == &machine) node_of(other).leave_relay(now);
+  for (auto& [name, other] : machines_.all) node_of(other).on_link_closed(now, machine.info.mesh);
 }
 
 void Tree::from_leader(double arrival, const NodeName& worker, Digest process, Bulletin bulletin) {
   messages_.emplace(arrival, Message{&machines_.all.at(worker), process, std::move(bulletin)});
 }
 
+bool Tree::carries(const Machine& from, const Machine& to) const {
+  return std::max({from.mute_until, from.isolated_until, to.isolated_until}) <= now_ &&
+         !machines_.is_cut(from, to);
+}
+
 void Tree::send(const Machine& from, Machine& to, double& last_at,
                 std::variant<Summary, Bulletin> body) {
-  if (std::max({from.mute_until, from.isolated_until, to.isolated_until}) > now_ ||
-      machines_.is_cut(from, to))
-    return;
+  if (!carries(from, to)) return;
   // A frozen relay finds what it was sent when it wakes.
   const double readable_at = std::holds_alternative<Summary>(body) ? to.frozen_until : 0;
   last_at = std::max(last_at, now_ + std::max(hooks_.delay(), 0.0));
@@ -87,9 +89,20 @@ void Tree::deliver() {
   }
 }
 
+void Tree::call_next_relay(const Machine& machine, TreeNode& node) {
+  const Machine& relay = *by_mesh_.at(node.next_relay().value());
+  if (!relay.up)
+    node.on_link_closed(now_, relay.info.mesh);
+  else if (carries(machine, relay) && carries(relay, machine) &&
+           std::max({relay.frozen_until, relay.deaf_until, machine.deaf_until}) <= now_)
+    node.on_greeting(relay.info.mesh);
+  node.tend(now_);
+}
+
 void Tree::beat(Machine& machine) {
   TreeNode& node = node_of(machine);
   node.tend(now_);
+  if (node.next_relay()) call_next_relay(machine, node);
   node.take_doubt();  // the world says when a worker finds another leader
   if (node.take_lost_inventory()) machine.inventory_changed = true;
   if (node.needs_heartbeat()) machine.has_news = true;

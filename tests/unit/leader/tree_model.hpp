@@ -48,12 +48,14 @@ class Tree {
 
   Process& process_on(Machine& machine);
   TreeNode& node_of(Machine& machine) { return *process_on(machine).node; }
+  bool carries(const Machine& from, const Machine& to) const;
   void send(const Machine& from, Machine& to, double& last_at,
             std::variant<Summary, Bulletin> body);
   void send_up(Machine& machine, Summary summary);
   void serve_children(Machine& machine, TreeNode& node);
   void take(Machine& machine, Bulletin bulletin);
   void deliver();
+  void call_next_relay(const Machine& machine, TreeNode& node);
   void beat(Machine& machine);
 
   Machines& machines_;

@@ -73,6 +73,13 @@ INSTANTIATE_TEST_SUITE_P(Each, RelayFaults,
                          testing::Values(&Machine::frozen_until, &Machine::mute_until,
                                          &Machine::deaf_until, &Machine::isolated_until));
 
+TEST_F(Relays, NoReportIsSentToOneThatIsStillOutOfReach) {
+  top.isolated_until = world.now + 200;
+  for (world.run_for(3); world.now < top.isolated_until; world.tick())
+    ASSERT_EQ(world.tree.relay_of(world.machine(2)), nullptr);
+  EXPECT_LE(world.run_until([&] { return world.tree.relay_of(world.machine(2)) == &top; }, 60), 40);
+}
+
 TEST_F(Relays, AnotherTakesThePlaceOfOneThatIsLost) {
   world.crash(top);
   expect_no_harm_to_the_others();

@@ -11,6 +11,9 @@ namespace {
 constexpr double kPassGapSeconds = 100e-6;
 // In one pass. If more are overdue, they would only add to the load of a leader that is behind.
 constexpr Index kMostSummoned = 256;
+// So many workers without relays, for so long, are worth a line in the log.
+constexpr std::size_t kCrowd = 256;
+constexpr double kCrowdSeconds = 5;
 
 const Page& no_post() {
   static const Page page(flatten(Post{}));
@@ -124,6 +127,15 @@ void Dispatcher::summon_overdue_workers() {
   }
 }
 
+void Dispatcher::note_crowd() {
+  const bool is_crowded = feeds_.size() > kCrowd + publications_.size() + shape_.branches();
+  if (is_crowded && cluster_.now - uncrowded_at_ < kCrowdSeconds) return;
+  uncrowded_at_ = cluster_.now;
+  if (is_crowded)
+    cluster_.notes.push_back(fmt::format("{} of {} workers talk to the leader without a relay",
+                                         feeds_.size(), contacts_.size()));
+}
+
 bool Dispatcher::publish() {
   const auto is_wanted = [](const Job& job) {
     return job.durable && job.durable->attempt &&
@@ -192,6 +204,7 @@ Bulletins Dispatcher::take_bulletins(const Mark& mark) {
       common_, {cluster_.term, mark, heartbeat_seconds(cluster_), cluster_.ledger.revocations});
   drop_lost_workers();
   summon_overdue_workers();
+  note_crowd();
   if (publish() || common_.is_news_after(before))
     for (const auto& [name, feed] : feeds_) to_feed_.insert(name);
   for (const NodeName& name : std::exchange(cluster_.to_order, {})) write_to(name);

@@ -51,6 +51,7 @@ class Dispatcher {
   void drop(const NodeName& name);
   void drop_lost_workers();
   void summon_overdue_workers();
+  void note_crowd();
   bool publish();
   std::pair<Letter, const Page*> letter_for(const Worker& worker) const;
   void write_to(const NodeName& name);
@@ -67,6 +68,7 @@ class Dispatcher {
   Index health_changes_ = 0;  // when lost workers were last dropped
   double drop_at_ = 0;
   double summon_at_ = 0;
+  double uncrowded_at_ = 0;  // or when the crowd was last noted
 };
 
 }  // namespace millrace::leader

@@ -15,6 +15,7 @@ class TreeShape {
  public:
   explicit TreeShape(Index branches) : branches_(branches) {}
 
+  Index branches() const { return branches_; }
   void add(const NodeName& worker);
   // Returns the workers whose relays may have changed.
   std::vector<NodeName> remove(const NodeName& worker);
