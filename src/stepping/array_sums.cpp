@@ -9,14 +9,14 @@
 namespace millrace::inline stepping {
 
 template <class Real>
-ArraySums<Real>::ArraySums(const BasicView<Real>& view, const Box& filled, const Tiling& tiling,
-                           Index depth, std::string name)
+ArraySums<Real>::ArraySums(const BasicView<Real>& view, const Box& filled,
+                           std::span<const Tile> tiles, Index depth, std::string name)
     : view_(view),
       filled_(filled),
       name_(std::move(name)),
       cells_(view.box.y.size() + 2),
-      rims_(cells_.size() * tiling.tiles.size()) {
-  for (const Tile& tile : tiling.tiles) {
+      rims_(cells_.size() * tiles.size()) {
+  for (const Tile& tile : tiles) {
     const Box read =
         filled.intersect({filled.y, with_margins(tile.z, depth), with_margins(tile.x, depth)});
     rim_boxes_.push_back({{{read.y, {read.z.begin, tile.z.begin}, read.x},
@@ -27,8 +27,8 @@ ArraySums<Real>::ArraySums(const BasicView<Real>& view, const Box& filled, const
 }
 
 template <class Real>
-BitSum<Real> ArraySums<Real>::read_cells(Index j, const Box& within) const {
-  return plane_bits(view_, j, std::span(&within, 1));
+BitSum<Real> ArraySums<Real>::read_cells(Index j) const {
+  return plane_bits(view_, j, std::span(&view_.box, 1));
 }
 
 template <class Real>
@@ -56,14 +56,19 @@ void ArraySums<Real>::add_rims(Index j, const Box& within) {
 }
 
 template <class Real>
-bool ArraySums<Real>::rim_holds(Index j, Index tile) const {
-  return plane_bits(view_, j, std::span<const Box>(rim_boxes_[tile])) == rims_[place_of(j, tile)];
+std::optional<BitSum<Real>> ArraySums<Real>::read_tile(Index j, const Tile& tile) const {
+  const Rim& rim = rim_boxes_[tile.number];
+  const Box read{{}, {rim.front().z.begin, rim.back().z.end}, rim.front().x};
+  const FramedBits<Real> bits = framed_bits(view_, j, {{}, tile.z, tile.x}, read);
+  if (bits.frame != rims_[place_of(j, tile.number)]) return std::nullopt;
+  return bits.inner;
 }
 
 template <class Real>
 bool ArraySums<Real>::rims_hold(Index j) const {
   for (Index tile = 0; tile < std::ssize(rim_boxes_); ++tile)
-    if (!rim_holds(j, tile)) return false;
+    if (plane_bits(view_, j, std::span<const Box>(rim_boxes_[tile])) != rims_[place_of(j, tile)])
+      return false;
   return true;
 }
 
@@ -83,7 +88,7 @@ void ArraySums<Real>::verify(bool ghosts, ThreadPool& threads) const {
   std::atomic<bool> sound = true;
   threads.for_each(y.size(), [&](Index n, int) {
     const Index j = y.begin + n;
-    if (read_cells(j, view_.box) != cells(j) || (ghosts && !rims_hold(j))) sound = false;
+    if (read_cells(j) != cells(j) || (ghosts && !rims_hold(j))) sound = false;
   });
   if (!sound) reject();
 }

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "base/bit_sum.hpp"
 #include "physics/fields.hpp"
@@ -18,17 +19,17 @@ namespace millrace::inline stepping {
 template <class Real>
 class ArraySums {
  public:
-  // For an array that is all zeros. `filled` has its cells and all its ghosts, and tiles read
-  // `depth` layers of those. `name` is as WrongBits takes it.
-  ArraySums(const BasicView<Real>& view, const Box& filled, const Tiling& tiling, Index depth,
-            std::string name);
+  // For an array that is all zeros. `filled` has its cells and all its ghosts. The tiles are
+  // its last readers, and read `depth` layers around them. `name` is as WrongBits takes it.
+  ArraySums(const BasicView<Real>& view, const Box& filled, std::span<const Tile> tiles,
+            Index depth, std::string name);
 
   const BasicView<Real>& view() const { return view_; }
   Range planes() const { return filled_.y; }
 
   void set_cells(Index j, BitSum<Real> sum) { cells_[j + 1] = sum; }
   // From what the array holds now.
-  void take_cells(Index j) { set_cells(j, read_cells(j, view_.box)); }
+  void take_cells(Index j) { set_cells(j, read_cells(j)); }
   void take_rims(Index j, const Box& within);
   void take_plane(Index j) {
     take_cells(j);
@@ -39,8 +40,8 @@ class ArraySums {
 
   BitSum<Real> cells(Index j) const { return cells_[j + 1]; }
   BitSum<Real> all_cells() const;  // of all its planes
-  BitSum<Real> read_cells(Index j, const Box& within) const;
-  bool rim_holds(Index j, Index tile) const;
+  // The sum of a tile's cells as they are now, or nothing if its rim has changed.
+  std::optional<BitSum<Real>> read_tile(Index j, const Tile& tile) const;
   bool rims_hold(Index j) const;  // those of every tile
   [[noreturn]] void reject() const;
 
@@ -50,6 +51,7 @@ class ArraySums {
  private:
   using Rim = std::array<Box, 4>;
 
+  BitSum<Real> read_cells(Index j) const;
   BitSum<Real> read_rim(Index j, Index tile, const Box& within) const;
   Index place_of(Index j, Index tile) const { return (j + 1) * std::ssize(rim_boxes_) + tile; }
 

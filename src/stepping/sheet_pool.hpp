@@ -84,7 +84,7 @@ class SheetQueue {
     states_[j + 1] = {};
   }
 
-  // After this, a live slot may be written only by way of `change` or `add_growth`.
+  // After this, a live slot may be written only by way of `add_growth`.
   void freeze_if_long(KnownBits<Real> of_newest = {}) {
     if (is_long()) freeze(of_newest);
   }
@@ -96,13 +96,6 @@ class SheetQueue {
   }
   void set_live(Index j, bool live) {
     for (int slot = 0; slot < pool_.slots(); ++slot) set_live(j, slot, live);
-  }
-  // `body` writes that slot of plane j.
-  template <class Body>
-  void change(Index j, int slot, const Body& body) {
-    set_live(j, slot, false);
-    body();
-    set_live(j, slot, true);
   }
   // After a kernel has written over live slots of plane j: the new bits less the old.
   void add_growth(Index j, BitSum<Real> growth) {

@@ -27,9 +27,12 @@ template <class Real>
 void Stepper<Real>::keep_sums(const BasicView<Real>& array, const FieldKind& kind,
                               bool is_pressure) {
   Box filled = halo_.filled(kind.face);
-  if (!is_pressure) filled.y = {-1, block_.grid.ny() + 1};
-  sums_.add(
-      {array, filled, tiling_, depth_, is_pressure ? "the pressure" : "the field " + kind.name});
+  if (is_pressure) {
+    const Tile whole{block_.box.z, block_.box.x};  // as the correction reads it
+    return sums_.add({array, filled, {&whole, 1}, depth_, "the pressure"});
+  }
+  filled.y = {-1, block_.grid.ny() + 1};
+  sums_.add({array, filled, tiling_.tiles, depth_, "the field " + kind.name});
 }
 
 template <class Real>
@@ -150,7 +153,6 @@ double Stepper<Real>::correct() {
   const ArraySums<Real>& of_newer = sums_.of(pressure_);
   std::atomic<bool> rims_hold = true;
   halo_.send(halo_fields(fields, correction_.p_before), [&](Index j) {
-    if (!of_pressure.rims_hold(j)) rims_hold = false;
     const Links link = band_.pressure_links(j);
     CorrectionBits<Real> bits = correct_plane(correction_, j,
                                               {band_.weight()[j],
@@ -160,7 +162,7 @@ double Stepper<Real>::correct() {
                                                tables_.swept_weight(j),
                                                tables_.curvature_weights(j)},
                                               tables_.spacings[j]);
-    if (!of_newer.rims_hold(j)) rims_hold = false;
+    if (!of_newer.rims_hold(j) || !of_pressure.rims_hold(j)) rims_hold = false;
     for (int c = 0; c < kComponents; ++c) sums[c]->set_cells(j, bits.velocity[c]);
     of_pressure.set_cells(j, bits.p_before);
     for (Index field = kComponents; field < means.fields(); ++field) {

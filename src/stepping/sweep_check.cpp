@@ -16,8 +16,10 @@ void SweepCheck<Real>::after_reading(const Tile& tile, Index j, int thread) {
   for (std::size_t n = 0; n < count_; ++n) {
     const ArraySums<Real>& sums = *inputs_[n];
     if (!sums.planes().contains(j)) continue;
-    tally.cells[n] += sums.read_cells(j, {{}, tile.z, tile.x});
-    if (!sums.rim_holds(j, tile.number)) tally.damaged = &sums;
+    if (const std::optional<BitSum<Real>> cells = sums.read_tile(j, tile))
+      tally.cells[n] += *cells;
+    else
+      tally.damaged = &sums;
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "kernels/flow/fast_cells.hpp"
 #include "kernels/flow/slots.hpp"
 
 namespace millrace::inline stepping {
@@ -42,7 +43,9 @@ void TileSweep<Real>::run(const SweepFields<Real>& fields, const Tile& tile) {
     for_each_queue(n, [&](SheetQueue<Real>& sheets) { sheets.restart_at(-1, patch_of(n)); });
     levels_[n].finished = levels_[n].used = 0;
     levels_[n].last_fast = kNoFace;
+    levels_[n].least_room.reset();
   }
+  unchecked_.fill(-1);
   pressure_.restart_at(0, patch_of(1));
 
   while (levels_[stages()].used < ny_) {
@@ -53,7 +56,7 @@ void TileSweep<Real>::run(const SweepFields<Real>& fields, const Tile& tile) {
     else
       open_plane();
   }
-  for (const Index j : {ny_ - 1, ny_}) check_.after_reading(tile_, j, thread_);
+  for (const LastUse use : {kByStage, kByBends}) check_inputs(use, ny_ + 1);
   finish_deliveries();
   for_each_queue([&](SheetQueue<Real>& sheets) {
     sheets.release_below(ny_ + 1);
@@ -196,19 +199,23 @@ bool TileSweep<Real>::try_stage(int stage) {
 
   // v is carried by the mean of two faces, so a fast face joins the three planes around it.
   const bool last = now.used == ny_;
-  const bool fast = !last && flag_fast_cells(sheets.now, weights.fastest_explicit_v[j + 1],
-                                             tables_.room(stage, j), patch, now.fast()[j + 1]);
+  const bool fast =
+      !last && flag_fast_cells(sheets.now, weights.fastest_explicit_v[j + 1],
+                               tables_.room(stage, j), patch, now.least_room, now.fast()[j + 1]);
   const bool joined = now.last_fast == j || fast || tables_.joins(j + 1);
   if (fast) now.last_fast = j + 1;
   if (last) next.sheets.add();  // for the upper wall's ghosts
   const bool is_implicit = joined || next.finished < j || tables_.joins(j);
   if (is_implicit) eliminate(stage, j);
-  if (stage == 0 && !waits_for_bends(j - 1)) check_.after_reading(tile_, j - 1, thread_);
+  // Main memory is the first stage's `now` and the second's `older`, of which only a joined plane
+  // needs the one below.
+  const Index still_read = stage == 0 || joined ? j : j + 1;
+  if (stage == std::min(stages() - 1, 1)) check_inputs(kByStage, still_read);
   if (joined && !last) return true;
   if (is_implicit) substitute(stage, j);
-  for (Index plane = next.finished; plane <= j && weights.task.is_second(); ++plane) {
-    measure_bends(stage, plane);
-    if (waits_for_bends(plane - 1)) check_.after_reading(tile_, plane - 1, thread_);
+  if (weights.task.is_second()) {
+    for (Index plane = next.finished; plane <= j; ++plane) measure_bends(stage, plane);
+    check_inputs(kByBends, still_read);
   }
   finish_planes(stage + 1, j + 1);
   return true;
@@ -380,11 +387,10 @@ void TileSweep<Real>::relax(int stage, Index j) {
   const StageTask& task = tables_.weights[stage].task;
   Patch patch = patch_of(stage);
   --patch.rows.end;
-  pressure_.change(j, stage - 1, [&] {
-    add_divergence(pressure_[j].slots[stage - 1],
-                   -tables_.relaxation[j] * task.stage.relaxation / task.dt,
-                   levels_[stage].sheets.around(j), tables_.spacings[j], patch);
-  });
+  const double scale = -tables_.relaxation[j] * task.stage.relaxation / task.dt;
+  pressure_.add_growth(
+      j, add_divergence(pressure_[j].slots[stage - 1], scale, levels_[stage].sheets.around(j),
+                        tables_.spacings[j], patch));
 }
 
 template <class Real>
@@ -408,7 +414,7 @@ bool TileSweep<Real>::try_delivery() {
   }
   if (stages() == 0) {
     measure(j);
-    check_.after_reading(tile_, j - 1, thread_);
+    check_inputs(kByStage, j);
   }
   ++last.used;
   return true;
@@ -425,12 +431,18 @@ void TileSweep<Real>::release_sheets() {
   for_each_queue([](SheetQueue<Real>& sheets) { sheets.freeze_if_long(); });
 }
 
-// A plane of main memory is checked just after its last use, while it is in the cache. That use is
-// the first stage's, unless bends are measured there.
 template <class Real>
-bool TileSweep<Real>::waits_for_bends(Index j) const {
-  return (tables_.measures_bends(j) || !scalars_.empty()) &&
-         std::ranges::any_of(tables_.plan.stages, &StageTask::is_second);
+typename TileSweep<Real>::LastUse TileSweep<Real>::last_use_of(Index j) const {
+  const bool has_bends = (tables_.measures_bends(j) || !scalars_.empty()) &&
+                         std::ranges::any_of(tables_.plan.stages, &StageTask::is_second);
+  return has_bends ? kByBends : kByStage;
+}
+
+// A plane is checked just after its last use, while it is in the cache.
+template <class Real>
+void TileSweep<Real>::check_inputs(LastUse use, Index end) {
+  for (Index& j = unchecked_[use]; j < end; ++j)
+    if (last_use_of(j) == use) check_.after_reading(tile_, j, thread_);
 }
 
 template class TileSweep<double>;

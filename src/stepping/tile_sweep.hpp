@@ -36,6 +36,9 @@ class TileSweep {
  private:
   static constexpr Index kNoFace = -8;  // too far below the wall to reach any sheet
 
+  // Of a plane of main memory.
+  enum LastUse : std::uint8_t { kByStage, kByBends };
+
   // The velocity that goes into a stage, or comes out of the last.
   struct Level {
     Level(SheetPool<Real>& pool, Index ny) : sheets(pool, ny), solve(pool, ny), flags(ny + 2) {}
@@ -47,7 +50,8 @@ class TileSweep {
     Index finished = 0;         // planes below this are final; ny + 1 once the upper ghosts are
     Index used = 0;  // the stage that it goes into has been through the planes below this
     std::vector<CellFlags> flags;
-    Index last_fast = kNoFace;  // the highest face that has been flagged as fast
+    Index last_fast = kNoFace;         // the highest face that has been flagged as fast
+    std::optional<double> least_room;  // in plane `used`, if flag_fast_cells has found it
   };
 
   // Each does its work on one more plane, or returns false if that is not ready.
@@ -78,7 +82,9 @@ class TileSweep {
   void for_each_queue(int level, const Body& body);
   template <class Body>
   void for_each_queue(const Body& body);
-  bool waits_for_bends(Index j) const;
+  LastUse last_use_of(Index j) const;
+  // Checks the planes of main memory below `end` that have this last use.
+  void check_inputs(LastUse use, Index end);
   // A stage that has none gets its own input again.
   const SheetQueue<Real>& older_of(int stage) const;
   Patch patch_of(int level) const;
@@ -99,6 +105,7 @@ class TileSweep {
   const SweepFields<Real>* fields_ = nullptr;
   Tile tile_;
   Patch own_;
+  std::array<Index, 2> unchecked_{};  // for each LastUse, the lowest plane that may be
 };
 
 }  // namespace millrace::inline stepping

@@ -24,12 +24,18 @@ HWY_INLINE Vector<Real> curvature_of(const Triple<Real>& p, Vector<Real> before_
                       all(weights.of_p) * multiply_add(all(-2), p[1], p[0] + p[2]));
 }
 
+// Without the curvature's part.
+template <class Real>
+HWY_INLINE Vector<Real> guess_of(const PressureGuess& guess, Vector<Real> p,
+                                 Vector<Real> p_before) {
+  const Spread<Real> all;
+  return multiply_add(all(guess.older), p_before, all(guess.newer) * p);
+}
+
 template <class Real>
 HWY_INLINE Vector<Real> guess_of(const PressureGuess& guess, Vector<Real> p, Vector<Real> p_before,
                                  Vector<Real> curvature) {
-  const Spread<Real> all;
-  return multiply_add(all(guess.curved), curvature,
-                      multiply_add(all(guess.older), p_before, all(guess.newer) * p));
+  return multiply_add(Spread<Real>()(guess.curved), curvature, guess_of<Real>(guess, p, p_before));
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE::flow

@@ -14,68 +14,6 @@ namespace millrace::inline kernels::HWY_NAMESPACE {
 
 using namespace flow;
 
-// Between a place on a vector boundary, and that vector's number in CellFlags.
-template <class Real>
-constexpr Index number_of(Index place) {
-  return CellFlags::kOrigin + place / kVectorValues<Real>;
-}
-template <class Real>
-constexpr Index place_of(Index number) {
-  return (number - CellFlags::kOrigin) * kVectorValues<Real>;
-}
-
-template <class Real>
-HWY_FLATTEN bool flag_fast_cells(const Stencil<Real>& velocity, double limit,
-                                 const RoomWeights& room, Patch patch, CellFlags& flags) {
-  constexpr Index kVector = kVectorValues<Real>;
-  const Spread<Real> all;
-  const Vector<Real> slow = all(limit) * all(room.least);
-  const RoomWeights weights = room;  // a copy, which no store can change
-  const Index first = patch.cells.begin - 1;
-  flags = {};
-  bool any = false;
-  for (Index row = patch.rows.begin - 1; row < patch.rows.end; ++row) {
-    const Real* v = velocity.above.line(kV, row);
-    for (Index i = first & -kLanes<Real>; i < patch.cells.end; i += kLanes<Real>) {
-      const Vector<Real> speed = hn::Abs(load(v + i));
-      if (hn::AllFalse(LanesOf<Real>(), speed > slow)) continue;
-      const Cells<Real> cells{velocity, row, i};
-      const auto above = speed > all(limit) * hn::Min(room_at(cells, {}, weights),
-                                                      room_at(cells, along(kV), weights));
-      if (HWY_LIKELY(hn::AllFalse(LanesOf<Real>(), above))) continue;
-      const auto cell = hn::Iota(LanesOf<Real>(), 0) + all(i);
-      const auto fast = hn::And(above, hn::And(cell >= all(first), cell < all(patch.cells.end)));
-      if (hn::AllFalse(LanesOf<Real>(), fast)) continue;
-      const bool feeds_next =
-          !hn::AllFalse(LanesOf<Real>(), hn::And(fast, cell == all(i | (kVector - 1))));
-      for (const Index fed : {row, row + 1}) {
-        const Index number = number_of<Real>(patch.place(fed, i & -kVector));
-        flags.set(number);
-        flags.set(number + (feeds_next ? 1 : 0));
-      }
-      any = true;
-    }
-  }
-  return any;
-}
-
-// Writes over values, and keeps count of how that changes the sum of their bits.
-template <class Real>
-class Overwriter {
- public:
-  HWY_INLINE Overwriter() {}  // NOLINT(modernize-use-equals-default): that would have no target
-
-  HWY_INLINE void replace(Vector<Real> old, Vector<Real> value, Real* at) {
-    lost_.add(old);
-    gained_.add(value);
-    store(value, at);
-  }
-  HWY_INLINE BitSum<Real> growth() const { return gained_.total() - lost_.total(); }
-
- private:
-  Bits<Real> lost_, gained_;
-};
-
 // One plane of the vertical lines of a system. A vector with an excess needs pivots of its own. All
 // others use the band's, or are left alone.
 template <class Real, bool kScalar>
@@ -121,14 +59,13 @@ class ImplicitLines {
            if (!has_excess && !in_band) return;
            bool differs = false;
            for (Index lane = 0; lane < kVector; lane += kLanes<Real>) {
-             const Index place = place_of<Real>(number) + lane;
+             const Index place = CellFlags::place_of<Real>(number) + lane;
              differs |= has_excess
                             ? eliminate_own<true>(excess, place, from + lane, unwritten + lane)
                             : eliminate_own<false>(excess, place, from + lane, unwritten + lane);
            }
-           if (!differs) return;
-           backs.vectors.set(number);
-           unwritten += kBacks;
+           backs.vectors.set_if(differs, number);
+           unwritten += static_cast<Index>(differs) * kBacks;
          });
     return writer_.growth();
   }
@@ -140,15 +77,16 @@ class ImplicitLines {
     const Weights back = weights(&BandRow::back);
     const Real* unread = backs.values;
     const auto substitute_in_band = [&](int c, Index at) HWY_ATTR {
-      constexpr Index kCacheLinesAhead = 32;
-      fetch(here_ + at + kCacheLinesAhead * kVector);
+      fetch_ahead(here_ + at);
       const Vector<Real> old = load(here_ + at);
       writer_.replace(old, multiply_add(back[c], load(above_ + at), old), here_ + at);
     };
     walk(backs.vectors, in_band, substitute_in_band, [&](Index number) HWY_ATTR {
       for (int c = 0; c < kSlots; ++c) {
         for (Index lane = 0; lane < kVector; lane += kLanes<Real>, unread += kLanes<Real>) {
-          const Index at = c * kSlotValues<Real> + place_of<Real>(number) + lane;
+          const Index at = c * kSlotValues<Real> + CellFlags::place_of<Real>(number) + lane;
+          fetch_ahead(unread);
+          if (in_band) fetch_ahead(here_ + at);
           const Vector<Real> old = load(here_ + at);
           const Vector<Real> x = multiply_add(load(unread), load(above_ + at), old);
           writer_.replace(old, in_band ? x : hn::IfThenElse(load(unread) == all(0), old, x),
@@ -175,11 +113,11 @@ class ImplicitLines {
   template <class Plain, class Own>
   HWY_INLINE void walk(const CellFlags& vectors, bool in_band, const Plain& plain,
                        const Own& own) const {
-    const Index end = number_of<Real>(places_.end);
-    for (Index from = number_of<Real>(places_.begin); from < end;) {
+    const Index end = CellFlags::number_of<Real>(places_.end);
+    for (Index from = CellFlags::number_of<Real>(places_.begin); from < end;) {
       const Index number = vectors.next(from, end);
-      const Index last = place_of<Real>(in_band ? number : from);
-      for (Index place = place_of<Real>(from); place < last; place += kLanes<Real>) {
+      const Index last = CellFlags::place_of<Real>(in_band ? number : from);
+      for (Index place = CellFlags::place_of<Real>(from); place < last; place += kLanes<Real>) {
 #pragma GCC unroll 3
         for (int c = 0; c < kSlots; ++c) plain(c, c * kSlotValues<Real> + place);
       }
@@ -293,13 +231,6 @@ void eliminate(BandRow& row, double back_below) {
   row.back = pivot * upper;
 }
 MILLRACE_IN_BOTH_PRECISIONS(eliminate);
-
-template <class Real>
-bool flag_fast_cells(const Stencil<Real>& velocity, double limit, const RoomWeights& room,
-                     Patch patch, CellFlags& flags) {
-  return MILLRACE_CHOSEN(flag_fast_cells<Real>)(velocity, limit, room, patch, flags);
-}
-MILLRACE_IN_BOTH_PRECISIONS(flag_fast_cells);
 
 template <class Real>
 BitSum<Real> eliminate_plane(const ImplicitPlane<Real>& plane, const Excess<Real>& excess,

@@ -68,8 +68,22 @@ class CellFlags {
   // The number of the vector that begins at cell 0 of row 0.
   static constexpr Index kOrigin = kMargin * kLongestRow + 1;
 
-  void set(Index number) { words_[number / 64] |= std::uint64_t{1} << number % 64; }
-  bool has(Index number) const { return (words_[number / 64] >> number % 64 & 1) != 0; }
+  // Between a place on a vector boundary, and that vector's number.
+  template <class Real>
+  static constexpr Index number_of(Index place) {
+    return kOrigin + place / kVectorValues<Real>;
+  }
+  template <class Real>
+  static constexpr Index place_of(Index number) {
+    return (number - kOrigin) * kVectorValues<Real>;
+  }
+
+  void set(Index number) { set_if(true, number); }
+  // Without a branch, for a condition that the processor cannot foresee.
+  void set_if(bool condition, Index number) {
+    words_[number >> 6] |= static_cast<std::uint64_t>(condition) << (number & 63);
+  }
+  bool has(Index number) const { return (words_[number >> 6] >> (number & 63) & 1) != 0; }
   Index count() const {
     Index count = 0;
     for (const std::uint64_t word : words_) count += word != 0 ? std::popcount(word) : 0;
@@ -78,7 +92,7 @@ class CellFlags {
   // The lowest member that is at least `from`, or `end` if none is lower than that.
   Index next(Index from, Index end) const {
     for (; from < end; from = (from | 63) + 1)
-      if (const std::uint64_t rest = words_[from / 64] >> from % 64; rest != 0)
+      if (const std::uint64_t rest = words_[from >> 6] >> (from & 63); rest != 0)
         return std::min(from + std::countr_zero(rest), end);
     return end;
   }
@@ -90,12 +104,6 @@ class CellFlags {
  private:
   std::array<std::uint64_t, ceil_div(kOrigin + kSlotVectors, 64)> words_{};
 };
-
-// Flags wherever an upper face of the patch, or one just behind it, has |v| above `limit` times the
-// room of either of its cells. Returns false if there is none.
-template <class Real>
-bool flag_fast_cells(const Stencil<Real>& velocity, double limit, const RoomWeights& room,
-                     Patch patch, CellFlags& flags);
 
 // The vectors of a plane whose `back` is not the band's. An excess makes it differ, and a few
 // planes higher it has the band's bits again.

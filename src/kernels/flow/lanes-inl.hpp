@@ -127,7 +127,40 @@ class LineSum {
   Vector<Real> parts_[kParts];
 };
 
+// Writes over values, and keeps count of how that changes the sum of their bits.
+template <class Real>
+class Overwriter {
+ public:
+  HWY_INLINE Overwriter() {}  // NOLINT(modernize-use-equals-default): that would have no target
+
+  HWY_INLINE void replace(Vector<Real> old, Vector<Real> value, Real* at) {
+    lost_.add(old);
+    gained_.add(value);
+    store(value, at);
+  }
+  HWY_INLINE BitSum<Real> growth() const { return gained_.total() - lost_.total(); }
+
+ private:
+  Bits<Real> lost_, gained_;
+};
+
+// A kernel has too many streams in main memory for the processor to fetch them all by itself. So it
+// asks for each this many values ahead, into the second cache.
+template <class Real>
+inline constexpr Index kFetchedAhead = 32 * kVectorValues<Real>;
+
 HWY_INLINE void fetch(const void* address) { __builtin_prefetch(address, 0, 2); }
+// GCC drops a call that only fetches, unless it has been told to inline it.
+template <class Real, class... Pointer>
+HWY_INLINE void fetch_ahead(const Real* of, Pointer... more) {
+  fetch(of + kFetchedAhead<Real>);
+  (fetch(more + kFetchedAhead<Real>), ...);
+}
+// Of the vector at place i.
+template <class Real>
+HWY_INLINE bool begins_cache_line(Index i) {
+  return kLanes<Real> == kVectorValues<Real> || i % kVectorValues<Real> == 0;
+}
 
 // A vector of cells of a plane, and what lies around them.
 template <class Real, bool kInScratch = false>

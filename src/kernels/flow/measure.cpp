@@ -99,13 +99,15 @@ HWY_FLATTEN void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean,
     for (Index row = rows.begin; row < rows.end; ++row) {
       along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
         const Cells<Real> cells{planes, row, i};
-        const auto change = [&](Shift at) HWY_ATTR { return cells.at(0, at) - cells.at(1, at); };
-        const auto bend = [&](int c)
-                              HWY_ATTR { return bend_at(sheets, c, row, i) + all(of_mean.of(c)); };
-        const auto push = [&](int c)
-                              HWY_ATTR { return per_gap[c] * (change({}) - change(-along(c))); };
-        of_velocity.add(inside(squared(bend(kU), bend(kV), bend(kW))));
-        of_pressure.add(inside(squared(push(kU), push(kV), push(kW))));
+        const Vector<Real> change = cells.at(0) - cells.at(1);
+        Triple<Real> bend, push;
+#pragma GCC unroll 3
+        for (int c = 0; c < kComponents; ++c) {
+          bend[c] = bend_at(sheets, c, row, i) + all(of_mean.of(c));
+          push[c] = per_gap[c] * (change - (cells.at(0, -along(c)) - cells.at(1, -along(c))));
+        }
+        of_velocity.add(inside(squared(bend[kU], bend[kV], bend[kW])));
+        of_pressure.add(inside(squared(push[kU], push[kV], push[kW])));
       });
     }
     groups[group] = {of_velocity.total() / spacing.per_dy, of_pressure.total() / spacing.per_dy};

@@ -84,27 +84,23 @@ class Transport {
 // left the near caches by the time that it was read.
 template <class Real>
 HWY_INLINE Index rows_ahead(const MomentumSheets<Real>& sheets) {
-  constexpr Index kCacheLines = 24;
-  return ceil_div(kCacheLines * kVectorValues<Real>, sheets.next.pitch);
+  return ceil_div(kFetchedAhead<Real>, sheets.next.pitch);
 }
 
 // One cache line of each sheet that the first stage is the first to read.
 template <class Real>
 HWY_INLINE void fetch_inputs(const Stencil<Real>& now, const Sheet<Real>& pressures, Index place) {
 #pragma GCC unroll 3
-  for (int c = 0; c < kComponents; ++c) __builtin_prefetch(now.above.slots[c] + place);
-  __builtin_prefetch(pressures.slots[0] + place);
-  __builtin_prefetch(pressures.slots[1] + place);
+  for (int c = 0; c < kComponents; ++c) fetch(now.above.slots[c] + place);
+  fetch(pressures.slots[0] + place);
+  fetch(pressures.slots[1] + place);
 }
 
-// Sheets that have waited for a tall system are back in main memory, as are the free ones. A stage
-// has too many streams for the processor to fetch them all by itself.
+// Scratch sheets that have waited for a tall system are back in main memory, as are the free ones.
 template <class Real>
 HWY_INLINE void fetch_slots(const Real* first, int slots) {
-  constexpr Index kCacheLines = 16;
 #pragma GCC unroll 3
-  for (int slot = 0; slot < slots; ++slot)
-    fetch(first + slot * kSlotValues<Real> + kCacheLines * kVectorValues<Real>);
+  for (int slot = 0; slot < slots; ++slot) fetch_ahead(first + slot * kSlotValues<Real>);
 }
 
 // Inlined into a loop over rows, it is a few percent slower.
@@ -123,21 +119,20 @@ HWY_NOINLINE HWY_FLATTEN MomentumBits<Real> advance_row(const MomentumSheets<Rea
   pressure_planes.here.pitch = now_planes.here.pitch;  // already equal; one register is saved
   Real* const next = sheets.next.line(0, row);
   Real* const guessed = kHasOlder ? nullptr : sheets.guessed.line(0, row);
-  // In one long row it need not be whole rows, and just past the stencil is best.
-  const Index pitch = now_planes.here.pitch;
-  const Index ahead =
-      pitch == sheets.next.pitch ? pitch + 3 * kVectorValues<Real> : rows_ahead(sheets) * pitch;
+  const Index ahead = rows_ahead(sheets) * now_planes.here.pitch;
   constexpr bool kSums = kSummed != Summed::nothing;  // which is asked for where sheets wait
   Bits<Real> of_next, of_pressure, of_now, of_older;
   for (Index i = cells.begin; i < cells.end; i += kLanes<Real>) {
     const Cells<Real, kInScratch> now{now_planes, 0, i};
     const Cells<Real> older{older_planes, 0, i};
     const Cells<Real, kInScratch> pressure{pressure_planes, 0, i};
-    if (!kInScratch && (kLanes<Real> == kVectorValues<Real> || i % kVectorValues<Real> == 0))
+    if (!kInScratch && begins_cache_line<Real>(i))
       fetch_inputs(now_planes, pressure_planes.here, i + ahead);
     if constexpr (kSums && kInScratch) {
       fetch_slots(now_planes.above.slots[0] + i, kComponents);
-      fetch_slots((kInBand ? older_planes.above : older_planes.here).slots[0] + i, kComponents);
+#pragma GCC unroll 3
+      for (const Real* slot : (kInBand ? older_planes.above : older_planes.here).slots)
+        fetch_ahead(slot + i);
       fetch_slots(pressure_planes.here.slots[0] + i, 1);
     }
     if constexpr (kSums) fetch_slots(next + i, kComponents);

@@ -13,4 +13,15 @@ namespace millrace::inline kernels {
 template <class Real>
 BitSum<Real> plane_bits(const BasicView<Real>& array, Index j, std::span<const Box> boxes);
 
+template <class Real>
+struct FramedBits {
+  BitSum<Real> inner = 0;
+  BitSum<Real> frame = 0;  // the rest of the outer box
+};
+
+// The same for a box and the frame around it, in one pass. The frame is one to four cells wide.
+template <class Real>
+FramedBits<Real> framed_bits(const BasicView<Real>& array, Index j, const Box& inner,
+                             const Box& outer);
+
 }  // namespace millrace::inline kernels

@@ -111,8 +111,9 @@ HWY_FLATTEN DeliveredBits<Real> deliver_plane(const Stencil<Real>& velocity, Hor
   return {of_fields.total(), of_divergence.total()};
 }
 
-template <class Real>
-HWY_FLATTEN CorrectionBits<Real> correct_plane(const Correction<Real>& correction, Index j,
+// Without kLong, it leaves out the terms that only a long step has.
+template <class Real, bool kLong>
+HWY_FLATTEN CorrectionBits<Real> correct_lines(const Correction<Real>& correction, Index j,
                                                const PlaneCorrection& plane,
                                                const Spacing& spacing) {
   const Spread<Real> all;
@@ -143,7 +144,13 @@ HWY_FLATTEN CorrectionBits<Real> correct_plane(const Correction<Real>& correctio
     const Real* p = c.p.line(j, k);
     Real* p_before = c.p_before.line(j, k);
     Vector<Real> before_behind = load(p_before - 1);  // each is read before it is overwritten
+    const auto fetch_inputs = [&](Index i) HWY_ATTR __attribute__((always_inline)) {
+      if (begins_cache_line<Real>(i))
+        fetch_ahead<Real>(u + i, v + i, far_w + i, above + i, p + i, p_before + i);
+    };
+    fetch_inputs(-kVectorValues<Real>);
     along_line<Real>(box.x.size(), [&](Index i, auto inside) HWY_ATTR {
+      fetch_inputs(i);
       const auto take = [&](const Real* line, Bits<Real>& bits) HWY_ATTR {
         const Vector<Real> value = load(line + i);
         bits.add(inside(value));
@@ -154,7 +161,7 @@ HWY_FLATTEN CorrectionBits<Real> correct_plane(const Correction<Real>& correctio
         store(value, line + i);
       };
       const Vector<Real> here = take(phi, of_phi);
-      const Triple<Real> before{load(phi + i - 1), load(below + i), load(behind + i)};
+      const Triple<Real> before{load_shifted(phi + i, -1), load(below + i), load(behind + i)};
       const Triple<Real> after{load(phi + i + 1), load(above + i), load(ahead + i)};
       const Triple<Real> near{
           take(u, of_fields) + multiply_add(in_x, before[kU] - here, all(shift.u)),
@@ -162,21 +169,25 @@ HWY_FLATTEN CorrectionBits<Real> correct_plane(const Correction<Real>& correctio
           take(w, of_fields) + multiply_add(in_z, before[kW] - here, all(shift.w))};
       const Vector<Real> of_gusts =
           gust_term(near,
-                    {load(u + i + 1) + multiply_add(in_x, here - after[kU], all(shift.u)), all(0),
-                     load(far_w + i) + multiply_add(in_z, here - after[kW], all(shift.w))},
+                    {load_shifted(u + i, 1) + multiply_add(in_x, here - after[kU], all(shift.u)),
+                     all(0), load(far_w + i) + multiply_add(in_z, here - after[kW], all(shift.w))},
                     {after[kU] - before[kU], after[kV] - before[kV], after[kW] - before[kW]});
       put(near[kU], u, of_new_u);
       put(near[kV], v, of_new_v);
       put(near[kW], w, of_new_w);
       const Vector<Real> newer = take(p, of_p), older = take(p_before, of_p_before);
-      const Vector<Real> curvature =
-          curvature_of<Real>({load(p + i - 1), newer, load(p + i + 1)}, before_behind,
-                             load(p_before + i + 1), curvature_weights);
-      before_behind = load(p_before + i + kLanes<Real> - 1);
-      const Vector<Real> guess = guess_of<Real>(c.guess, newer, older, curvature);
       const Vector<Real> bend =
           multiply_add(all(to_below), before[kV] - here, all(to_above) * (after[kV] - here));
-      const Vector<Real> miss = multiply_add(swept, after[kU] - before[kU], here - bend + of_gusts);
+      Vector<Real> guess = guess_of<Real>(c.guess, newer, older);
+      Vector<Real> miss = here - bend + of_gusts;
+      if constexpr (kLong) {
+        const Vector<Real> curvature =
+            curvature_of<Real>({load_shifted(p + i, -1), newer, load_shifted(p + i, 1)},
+                               before_behind, load_shifted(p_before + i, 1), curvature_weights);
+        before_behind = load_shifted(p_before + i + kLanes<Real>, -1);
+        guess = guess_of<Real>(c.guess, newer, older, curvature);
+        miss = multiply_add(swept, after[kU] - before[kU], miss);
+      }
       const Vector<Real> pressure = guess + (miss + all(c.constant));
       // Past the line's end the old values stay, since the next line's ghosts may be there.
       put(hn::Xor(older, inside(hn::Xor(older, pressure))), p_before, of_new_p);
@@ -187,6 +198,14 @@ HWY_FLATTEN CorrectionBits<Real> correct_plane(const Correction<Real>& correctio
        of_phi.total() + sum_of_ghosts_ahead(c.phi, {j, j + 1}), of_p.total(), of_p_before.total()},
       {of_new_u.total(), of_new_v.total(), of_new_w.total()},
       of_new_p.total()};
+}
+
+template <class Real>
+CorrectionBits<Real> correct_plane(const Correction<Real>& correction, Index j,
+                                   const PlaneCorrection& plane, const Spacing& spacing) {
+  if (correction.guess.curved == 0 && plane.swept == 0)
+    return correct_lines<Real, false>(correction, j, plane, spacing);
+  return correct_lines<Real, true>(correction, j, plane, spacing);
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE

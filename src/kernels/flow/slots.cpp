@@ -21,15 +21,20 @@ void mirror_slot(Real* to, double weight, const Real* from, Patch patch) {
 }
 
 template <class Real>
-HWY_FLATTEN void add_divergence(Real* to, double scale, const Stencil<Real>& velocity,
-                                const Spacing& spacing, Patch patch) {
+HWY_FLATTEN BitSum<Real> add_divergence(Real* to, double scale, const Stencil<Real>& velocity,
+                                        const Spacing& spacing, Patch patch) {
   const Triple<Real> per_length = per_cell_length<Real>(spacing, scale);
   const Stencil<Real> planes = velocity;
-  for_each_vector<Real>(patch, [&](Index row, Index i) HWY_ATTR {
+  Overwriter<Real> writer;
+  for_each_vector<Real>(patch.joined_for(planes.here), [&](Index row, Index i) HWY_ATTR {
     const Index place = patch.place(row, i);
+    fetch_ahead(to + place);
+    fetch_ahead(planes.above.slots[kV] + place);
     const Vector<Real> divergence = Cells<Real, true>{planes, row, i}.divergence(per_length);
-    store(load(to + place) + divergence, to + place);
+    const Vector<Real> old = load(to + place);
+    writer.replace(old, old + divergence, to + place);
   });
+  return writer.growth();
 }
 
 template <class Real>
@@ -58,9 +63,9 @@ void mirror_slot(Real* to, double weight, const Real* from, Patch patch) {
 MILLRACE_IN_BOTH_PRECISIONS(mirror_slot);
 
 template <class Real>
-void add_divergence(Real* to, double scale, const Stencil<Real>& velocity, const Spacing& spacing,
-                    Patch patch) {
-  MILLRACE_CHOSEN(add_divergence<Real>)(to, scale, velocity, spacing, patch);
+BitSum<Real> add_divergence(Real* to, double scale, const Stencil<Real>& velocity,
+                            const Spacing& spacing, Patch patch) {
+  return MILLRACE_CHOSEN(add_divergence<Real>)(to, scale, velocity, spacing, patch);
 }
 MILLRACE_IN_BOTH_PRECISIONS(add_divergence);
 

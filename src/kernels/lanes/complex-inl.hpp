@@ -32,7 +32,9 @@ HWY_INLINE Vector<Real> all(Real value) {
 template <class Real>
 HWY_INLINE Vector<Real> load_real(const Real* from) {
   Vector<Real> value = hn::Load(kTag<Real>, from);
+#if !HWY_COMPILER_CLANG
   asm("" : "+v"(value.raw));
+#endif
   return value;
 }
 template <class Real>

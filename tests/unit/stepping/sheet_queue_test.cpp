@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "flipped_bit.hpp"
+#include "kernels/flow/slots.hpp"
 #include "stepping/implicit_solve.hpp"
 
 namespace millrace {
@@ -27,6 +28,15 @@ class LongSheetQueue : public testing::Test {
   bool ends_sound() {
     queue_.release_below(kPlanes);
     return queue_.is_sound();
+  }
+
+  // Changes slot 1 of plane j.
+  void relax(Index j) {
+    Spacing spacing;
+    spacing.per_dy = 1;
+    const float before = queue_[j].line(1, 2)[3];
+    queue_.add_growth(j, add_divergence(queue_[j].slots[1], 1, queue_.around(7), spacing, kPatch));
+    EXPECT_NE(queue_[j].line(1, 2)[3], before);
   }
 
   // All planes but the outer two, as one system of a band. `between` runs after its first half.
@@ -60,7 +70,7 @@ TEST_F(LongSheetQueue, AFlipInTheLastCellOfItsMarginIsFound) {
 }
 
 TEST_F(LongSheetQueue, WritesThatItIsToldOfAreNoFlips) {
-  queue_.change(3, 1, [&] { queue_[3].line(1, 2)[3] *= 3; });
+  relax(3);
   queue_.set_live(9, false);
   queue_[9].line(0, 0)[0] = 5;
   queue_.set_live(9, true);
@@ -70,7 +80,7 @@ TEST_F(LongSheetQueue, WritesThatItIsToldOfAreNoFlips) {
 
 TEST_F(LongSheetQueue, ALaterWriteDoesNotHideAFlip) {
   const FlippedBit flipped(queue_[3].line(1, 2)[3]);
-  queue_.change(3, 1, [&] { queue_[3].line(1, 2)[3] = 0; });
+  relax(3);
   EXPECT_FALSE(ends_sound());
 }
 
