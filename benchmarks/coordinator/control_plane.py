@@ -97,8 +97,11 @@ class Life:
         wait_for(lambda: gauges().logged_at > gauges().ordered_at)
         figures["attempts"] = gauges().attempt - attempt + 1
 
-    def settle(self) -> None:
+    def wait_for_protection(self) -> None:
         wait_for(lambda: (self.status()["protection"] or {"workers": 3})["workers"] >= 3, 1)
+
+    def settle(self) -> None:
+        self.wait_for_protection()
         time.sleep(3)
 
     def lose(self, group: str, how: signal.Signals = signal.SIGKILL) -> None:
@@ -166,6 +169,8 @@ class Life:
             self.status()
             figures["answers_after"] = time.monotonic() - self.began
             self.wait_for_attempt(attempt + 1, figures)
+        with self.measured("check_of_all_copies"):
+            self.wait_for_protection()
 
 
 def main() -> None:
