@@ -39,7 +39,7 @@ namespace {
 constexpr double kLongestGapSeconds = 1;
 constexpr double kLeastClockJumpSeconds = 0.5;
 constexpr double kRoundSeconds = 1;
-constexpr double kScheduleGapSeconds = 50e-6;  // for each worker and job
+constexpr double kScheduleGapSeconds = 25e-6;  // for each worker and job
 constexpr double kSurveyGapSeconds = 50e-6;    // for each worker
 constexpr double kLedgerSeconds = 2;
 

@@ -13,12 +13,31 @@ constexpr Index kSteps = 100'000'000;
 // The parameter says whether the large job's layout is pinned.
 class Lending : public testing::TestWithParam<bool> {
  protected:
-  void start_large_job() {
+  Case large_case() const {
     Case large = small_case(kRanks, kSteps, 200);
     large.grid = {6, 3, 160, 160, tanh_faces(16, 0)};
     large.resources.min_workers = GetParam() ? kRanks : 75;
     if (GetParam()) large.resources.layout = {10, 10};
-    job_ = world_.submit(large);
+    return large;
+  }
+
+  // These workers share one host, which has the memory for a rank of either job, but not for two.
+  void put_on_one_host(Range numbers) {
+    const auto memory = [](const Case& settings, Index ranks) {
+      return estimate(settings, choose_layout(settings, ranks, {}).value(), {}).memory_bytes;
+    };
+    for (Index number = numbers.begin; number < numbers.end; ++number) {
+      WorkerInfo& info = world_.machine(number).info;
+      info.storage = {"shared", static_cast<std::uint16_t>(number + 1)};
+      info.memory_bytes = std::max(memory(large_case(), kRanks), memory(small_case(1, kSteps), 1));
+    }
+    world_.run_for(10);
+  }
+
+  std::set<NodeName> spares() { return world_.status(job_)["spares"]; }
+
+  void start_large_job() {
+    job_ = world_.submit(large_case());
     world_.run_until([&] { return world_.seen[job_].saved_step > 0; }, 600);
   }
 
@@ -131,6 +150,50 @@ TEST_P(Lending, IdleWorkersThatLackTheMemoryDoNotTakeThePlaceOfItsSpares) {
   for (Machine* const machine : {&member(0), &member(50)}) world_.crash(*machine);
   world_.run_for(10);
   expect_whole_in_attempt(2);
+}
+
+TEST_P(Lending, NorDoThoseOnAHostWhoseMemoryAnotherJobHolds) {
+  for (Index number = 0; number <= kSpares; ++number) world_.machines.add();
+  world_.run_until(world_.submit(small_case(1, kSteps)), "running", 30);
+  put_on_one_host({0, kSpares + 1});
+  start_large_job();
+  EXPECT_EQ(spares(), (std::set<NodeName>{"w0105", "w0106", "w0107", "w0108"}));
+}
+
+TEST_P(Lending, NoBorrowerTakesTheMemoryOfTheReserve) {
+  start_large_job();
+  put_on_one_host({kRanks, kRanks + kSpares});
+  queue_small_jobs(3);
+  for (const auto& [id, seen] : world_.seen) EXPECT_TRUE(id == job_ || seen.step == 0);
+  world_.crash(member(7));
+  world_.run_for(3);
+  expect_whole_in_attempt(2);
+}
+
+TEST_P(Lending, TheQuickestIdleWorkersAreTheSpares) {
+  for (Index number = 0; number < kSpares; ++number) {
+    world_.machine(number).speed = 0.8;
+    world_.machines.add();
+  }
+  world_.run_for(10);
+  start_large_job();
+  world_.run_for(100);
+  world_.ask("cancel", job_);
+  start_large_job();
+  ASSERT_EQ(spares().size(), kSpares);
+  EXPECT_GE(*spares().begin(), "w0004");
+}
+
+TEST_P(Lending, TheReserveIsNotRefilledWithASlowMachine) {
+  lend_to(6);
+  Machine& slow = member(3);
+  slow.speed = 0.3;
+  world_.run_for(60);
+  ASSERT_EQ(world_.status(job_)["takeovers"].size(), 1);
+  world_.crash(member(7));
+  world_.run_for(20);
+  EXPECT_EQ(spares().size(), 1);
+  EXPECT_FALSE(spares().contains(slow.info.name));
 }
 
 TEST_P(Lending, DrainsRecallSparesToo) {

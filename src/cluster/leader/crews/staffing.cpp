@@ -42,7 +42,7 @@ void keep_one_arithmetic(const Cluster& cluster, const Job& job, std::vector<Wor
 }
 
 void sort_best_first(const Cluster& cluster, const Job& job, std::vector<Worker*>& candidates) {
-  std::set<std::string_view> former;
+  std::unordered_set<std::string_view> former(candidates.size());
   if (job.next.attempt)
     for (const Member& member : job.members()) former.insert(member.name);
   // Whatever the others have done before, one of them is a better guess.
@@ -53,15 +53,16 @@ void sort_best_first(const Cluster& cluster, const Job& job, std::vector<Worker*
       std::tuple<bool, bool, bool, bool, bool, bool, std::size_t, double, bool, bool, double>;
   std::vector<std::pair<Key, Worker*>> keyed;
   keyed.reserve(candidates.size());
-  for (Worker* const worker : candidates)
+  for (Worker* const worker : candidates) {
+    const bool is_former = former.contains(worker->name());
     keyed.emplace_back(
         Key(ended_last_attempt(*worker), is_repeat_offender(cluster, *worker),
-            is_suspect(job, worker->name(), former.contains(worker->name())),
-            is_doubted(cluster, *worker), is_slow(cluster, *worker),
-            !former.contains(worker->name()), worker->record.strikes.size(),
+            is_suspect(job, worker->name(), is_former), is_doubted(cluster, *worker),
+            is_slow(cluster, *worker), !is_former, worker->record.strikes.size(),
             std::round(demerits_of(cluster, *worker)), worker->unfit_until > cluster.now,
             !stands_by(cluster, *worker, job), slowness_of(cluster, *worker)),
         worker);
+  }
   std::stable_sort(keyed.begin(), keyed.end(), [](auto& a, auto& b) { return a.first < b.first; });
   for (std::size_t i = 0; i < keyed.size(); ++i) candidates[i] = keyed[i].second;
 }
@@ -77,15 +78,14 @@ std::vector<Worker*> take_with_room(std::span<Worker* const> candidates, Index c
 
 // Survivors keep their ranks, and so find their shards on their own disks.
 std::vector<Worker*> assign_ranks(const Job& job, const std::vector<Worker*>& chosen) {
-  std::multimap<std::string_view, std::size_t> former;
+  std::unordered_multimap<std::string_view, std::size_t> former(chosen.size());
   if (job.next.attempt)
     for (std::size_t rank = 0; rank < std::min(job.members().size(), chosen.size()); ++rank)
       former.emplace(job.members()[rank].name, rank);
   std::vector<Worker*> ranked(chosen.size()), newcomers;
   for (Worker* const worker : chosen) {
-    if (const auto own = former.lower_bound(worker->name());
-        own != former.end() && own->first == worker->name())
-      ranked[former.extract(own).mapped()] = worker;
+    if (const auto [first, end] = former.equal_range(worker->name()); first != end)
+      ranked[former.extract(std::min_element(first, end)).mapped()] = worker;
     else
       newcomers.push_back(worker);
   }
@@ -197,8 +197,10 @@ std::optional<Crew> choose_crew(Cluster& cluster, Job& job, std::vector<Worker*>
 std::vector<Offer> offers_of(const Cluster& cluster, std::span<Worker* const> table,
                              std::span<Worker* const> hosts, Room& room, const Estimate& need,
                              Index most) {
-  std::map<const Worker*, Index> held;
-  for (const Worker* worker : table) ++held[worker];
+  std::unordered_map<const Worker*, Index> held;
+  for (const Worker* host : hosts) held[host] = 0;
+  for (const Worker* worker : table)
+    if (Index* const ranks = find(held, worker)) ++*ranks;
   std::multimap<double, std::pair<Worker*, Index>> next;  // with the ranks that it would have
   const auto offer = [&](Worker* host, Index ranks) {
     next.emplace(static_cast<double>(ranks) * slowness_of(cluster, *host), std::pair(host, ranks));
@@ -270,7 +272,7 @@ CrewPlan plan_of(const Crew& crew) {
 
 std::optional<Crew> crew_as_planned(const Job& job, const CrewPlan& plan,
                                     std::span<Worker* const> candidates) {
-  std::map<std::string_view, Worker*> by_name;
+  std::unordered_map<std::string_view, Worker*> by_name;
   for (Worker* const worker : candidates) by_name[worker->name()] = worker;
   Crew crew{.layout = plan.layout};
   for (const NodeName& name : plan.members) {

@@ -52,19 +52,23 @@ void forget_worker(Cluster& cluster, const NodeName& name) {
 }
 
 void forget_dead_workers(Cluster& cluster) {
-  std::optional<Protection> best;  // of the present list
-  for (auto entry = cluster.workers.begin(); entry != cluster.workers.end();) {
-    const Worker& worker = (entry++)->second;
+  std::vector<NodeName> dead;
+  for (const auto& [name, worker] : cluster.workers) {
     const WorkerRecord& record = worker.record;
+    if (!record.down) continue;
     const bool is_only_doomed = worker.is_doomed() && record.drain_causes.size() == 1;
-    if (!record.down || (record.drained && !is_only_doomed) ||
-        cluster.steady_date() - record.down_since <=
-            (is_only_doomed ? kForgetDoomedAfterSeconds : kForgetAfterSeconds) ||
-        reason_to_keep(cluster, worker))
-      continue;
+    if ((!record.drained || is_only_doomed) &&
+        cluster.steady_date() - record.down_since >
+            (is_only_doomed ? kForgetDoomedAfterSeconds : kForgetAfterSeconds))
+      dead.push_back(name);
+  }
+  std::optional<Protection> best;  // of the present list
+  for (const NodeName& name : dead) {
+    const Worker& worker = cluster.workers.at(name);
+    if (reason_to_keep(cluster, worker)) continue;
     if (!best) best = most_that_is_asked(cluster);
     if (keeps_up_what_is_asked(cluster, worker, *best)) continue;
-    forget_worker(cluster, NodeName(worker.name()));
+    forget_worker(cluster, name);
     best.reset();
   }
 }

@@ -27,19 +27,24 @@ void take_disk_report(Cluster& cluster, Worker& worker, const Heartbeat& heartbe
 }
 
 MemoryHeld memory_held(const Cluster& cluster, const Job* except) {
-  MemoryHeld held;
+  MemoryHeld held(cluster.workers.size());
   for (const auto& [id, job] : cluster.jobs)
-    if (job.run && &job != except)
-      for (const Worker* member : job.run->members)
-        held[member->host()] += job.run->estimate.memory_bytes;
+    if (job.run && &job != except) add_memory(held, job, 1);
   return held;
 }
 
-Room::Room(const Cluster& cluster, const Job& job, std::shared_ptr<const MemoryHeld> held)
-    : cluster_(cluster), job_(job), held_(std::move(held)) {
-  if (job.next.attempt)
-    for (const Member& member : job.members()) members_.insert(member.name);
+void add_memory(MemoryHeld& held, const Job& job, Index sign) {
+  for (const Worker* member : job.run->members)
+    held[member->host()] += sign * job.run->estimate.memory_bytes;
 }
+
+Index memory_on(const MemoryHeld& held, const Worker& worker) {
+  const Index* const bytes = find(held, worker.host());
+  return bytes != nullptr ? *bytes : 0;
+}
+
+Room::Room(const Cluster& cluster, const Job& job, std::shared_ptr<const MemoryHeld> held)
+    : cluster_(cluster), job_(job), held_(std::move(held)) {}
 
 Room::Room(const Cluster& cluster, const Job& job, bool as_if_alone)
     : Room(cluster, job,
@@ -52,8 +57,7 @@ Room::Room(const Cluster& cluster, const Job& job, bool as_if_alone)
 
 bool Room::take(const Worker& worker, const Estimate& need) {
   Index& taken = hosts_[worker.host()].memory;
-  const Index* const held = find(*held_, worker.host());
-  if ((held != nullptr ? *held : 0) + taken + need.memory_bytes > worker.info().memory_bytes ||
+  if (memory_on(*held_, worker) + taken + need.memory_bytes > worker.info().memory_bytes ||
       need.memory_bytes > worker.info().solver_memory_bytes.value_or(need.memory_bytes) ||
       !take_disk(worker, need))
     return false;
@@ -66,8 +70,17 @@ bool Room::take_disk(const Worker& worker, const Estimate& need) {
   const Index bytes = disk_needed(worker, need);
   if (taken + bytes > disk_offered(worker) || (!as_if_alone_ && is_full(worker))) return false;
   taken += bytes;
-  hosts_[worker.host()].given.insert(worker.name());
+  if (!as_if_alone_ && !is_member(worker)) newcomers_.insert(&worker);
   return true;
+}
+
+bool Room::is_member(const Worker& worker) const {
+  if (as_if_alone_ || !job_.next.attempt || (job_.run && !worker.claim)) return false;
+  if (members_->empty()) {
+    members_->reserve(job_.members().size());
+    for (const Member& member : job_.members()) members_->insert(member.name);
+  }
+  return members_->contains(worker.name());
 }
 
 Index Room::disk_offered(const Worker& worker) const {
@@ -78,34 +91,30 @@ Index Room::disk_offered(const Worker& worker) const {
 // What a job has saved is on the disks already, and what it keeps from then on is held to its
 // share. One with no durable record is being admitted, or tried with new settings.
 Index Room::disk_needed(const Worker& worker, const Estimate& need) const {
-  const bool is_member = !as_if_alone_ && members_.contains(worker.name());
-  if (is_member && job_.run) return 0;  // a save in flight may have taken it
+  if (job_.run && is_member(worker)) return 0;  // a save in flight may have taken it
   const Progress& progress = job_.progress();
   if ((!progress.save && !job_.is_rebuild()) || !job_.durable) return need.disk_bytes;
-  if (is_member) return need.save_disk_bytes;
-  const Host* const host = find(hosts_, worker.host());
-  const bool lacks_credit =
-      as_if_alone_ || !progress.save || (host != nullptr && host->given.contains(worker.name()));
+  if (is_member(worker)) return need.save_disk_bytes;
+  const bool lacks_credit = as_if_alone_ || !progress.save || newcomers_.contains(&worker);
   const Index held = lacks_credit ? 0 : bytes_of_last_save_on(worker);
   return 2 * need.save_disk_bytes - std::min(held, need.save_disk_bytes);
 }
 
+// Until a save is durable, the one before it is still on the disks.
 Index Room::bytes_of_last_save_on(const Worker& worker) const {
-  if (!*last_save_) {
-    BytesByNode& bytes = last_save_->emplace();
-    const Dataset* const save = find(cluster_.datasets, *job_.progress().save);
-    if (save == nullptr) return 0;
-    const std::vector<Placement> placements = sound_placements(save->next);
-    for (std::size_t place = 0; place < placements.size(); ++place) {
-      const auto& [owner, data_fragments, holders] = placements[place];
-      const Index whole = save->next.manifest.shards[place].bytes;
-      bytes[owner] += whole;
-      for (const NodeName& holder : holders)
-        bytes[holder] += whole / std::max<Index>(data_fragments, 1);
+  for (const auto& id : {job_.progress().save, job_.durable->progress.save}) {
+    const Dataset* const save = id ? find(cluster_.datasets, *id) : nullptr;
+    if (save == nullptr || !save->durable) continue;
+    Index bytes = 0;
+    for (const Rank rank : shards_on(*save, worker.name())) {
+      if (save->next.copies.is_bad(rank, worker.name())) continue;
+      const ShardRecord& shard = *find_shard(save->next.manifest, rank);
+      const bool is_whole = shard.placement.owner == worker.name();
+      bytes += shard.bytes / (is_whole ? 1 : std::max<Index>(shard.placement.data_fragments, 1));
     }
+    return bytes;
   }
-  const Index* const bytes = find(**last_save_, worker.name());
-  return bytes != nullptr ? *bytes : 0;
+  return 0;
 }
 
 std::string Room::describe(std::span<Worker* const> workers, Index count,

@@ -9,8 +9,11 @@ namespace millrace::leader {
 void take_disk_report(Cluster& cluster, Worker& worker, const Heartbeat& heartbeat);
 
 // The memory that running ranks hold, by host, apart from those of `except`.
-using MemoryHeld = std::map<std::string_view, Index>;
+using MemoryHeld = std::unordered_map<std::string_view, Index>;
 MemoryHeld memory_held(const Cluster& cluster, const Job* except = nullptr);
+// Adds that of a running job's ranks, times `sign`.
+void add_memory(MemoryHeld& held, const Job& job, Index sign);
+Index memory_on(const MemoryHeld& held, const Worker& worker);
 
 // The room that the workers have for one crew of a job. Workers on one host share theirs. A copy
 // starts from what the original has given out.
@@ -32,25 +35,24 @@ class Room {
   struct Host {
     Index memory = 0;  // taken
     Index disk = 0;
-    Index stored = 0;                  // by its workers
-    std::set<std::string_view> given;  // its workers that have taken a rank
+    Index stored = 0;  // by its workers
   };
 
+  bool is_member(const Worker& worker) const;
   Index disk_offered(const Worker& worker) const;
   Index disk_needed(const Worker& worker, const Estimate& need) const;
   Index bytes_of_last_save_on(const Worker& worker) const;
 
-  using BytesByNode = std::map<NodeName, Index>;
+  using Names = std::unordered_set<std::string_view>;
 
   const Cluster& cluster_;
   const Job& job_;
   bool as_if_alone_ = false;
   std::shared_ptr<const MemoryHeld> held_;
-  std::set<std::string_view> members_;  // of its latest attempt
-  std::map<std::string_view, Host> hosts_;
-  // Counted when it is first needed, for all copies.
-  std::shared_ptr<std::optional<BytesByNode>> last_save_ =
-      std::make_shared<std::optional<BytesByNode>>();
+  std::unordered_map<std::string_view, Host> hosts_;
+  std::unordered_set<const Worker*> newcomers_;  // those that have taken a rank, and are no members
+  // Of the job's latest attempt. They are listed when they are first needed, for all copies.
+  std::shared_ptr<Names> members_ = std::make_shared<Names>();
 };
 
 }  // namespace millrace::leader

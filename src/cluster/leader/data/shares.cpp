@@ -84,7 +84,7 @@ double coming_bytes(const Job& job, double save_bytes) {
 }
 
 double on_host(const BytesByHost& bytes, std::string_view host) {
-  const double* const found = find(bytes, host);
+  const double* const found = find(bytes, std::string(host));
   return found != nullptr ? *found : 0;
 }
 

@@ -167,8 +167,8 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed,
   progress.started = progress.started.value_or(cluster.date);
   append_bounded(attempt.history,
                  {progress.attempt, cluster.date, attempt.from,
-                  std::ssize(std::set(crew.workers.begin(), crew.workers.end())), crew.layout.id(),
-                  attempt.lineages.back().lineage, progress.cause},
+                  std::ssize(std::unordered_set(crew.workers.begin(), crew.workers.end())),
+                  crew.layout.id(), attempt.lineages.back().lineage, progress.cause},
                  kLongestHistory);
   job.next.attempt = std::make_shared<const AttemptRecord>(std::move(attempt));
   if (std::exchange(job.move, std::nullopt) && job.life().has_workers())

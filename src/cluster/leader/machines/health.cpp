@@ -46,6 +46,48 @@ bool is_saving(const Cluster& cluster, const Worker& worker) {
   return job != nullptr && job->run && !job->run->saves.empty();
 }
 
+using Standing = StorageBasis::Standing;
+
+Standing standing_of(const Cluster& cluster, const Worker& worker) {
+  // No save commits without the members of its attempt, so waiting for them costs nothing.
+  if (worker.record.down || worker.record.drained ||
+      (!worker.heard && !worker.claim && cluster.now > kPresumedStorageSeconds))
+    return Standing::away;
+  if (is_full(worker)) return Standing::full;
+  if (worker.leaving) return Standing::stopping;
+  return worker.unfit_until > cluster.now ? Standing::unfit : Standing::fit;
+}
+
+std::vector<StorageNode> choose_storage(const Cluster& cluster, const StorageBasis& basis) {
+  std::map<Standing, std::vector<StorageNode>> groups;
+  for (auto standing = basis.standings.begin(); const auto& [name, worker] : cluster.workers)
+    groups[*standing++].push_back({name, worker.info().rack});
+  std::vector<StorageNode> nodes = std::move(groups[Standing::fit]);
+  const std::vector<StorageNode>& unfit = groups[Standing::unfit];
+  const std::vector<StorageNode>& stopping = groups[Standing::stopping];
+  const std::vector<StorageNode>& full = groups[Standing::full];
+  const auto with = [&](const std::vector<StorageNode>& more) {
+    std::vector<StorageNode> all;
+    std::ranges::merge(nodes, more, std::back_inserter(all), {}, &StorageNode::name,
+                       &StorageNode::name);
+    return all;
+  };
+  // A machine that is cut off accuses sound ones, and must not weaken the saves of all the others.
+  if (!unfit.empty() &&
+      (unfit.size() >= nodes.size() || !(best_protection(nodes) >= best_protection(with(unfit)))))
+    nodes = with(unfit);
+  // Those that have been told to end would leave a new save hard to read, unless most are going,
+  // and no job could go on anyway.
+  if (!stopping.empty() && (stopping.size() > kMostStoppingForEachThatStays * nodes.size() ||
+                            !(best_protection(nodes) >= best_protection(with(stopping)))))
+    nodes = with(stopping);
+  // A full disk is its own witness, so it counts as lost however many do. But a save that would be
+  // the weaker for that waits until the disks have had their say.
+  if (nodes.empty() || (nodes.size() < kNodesForFullProtection && basis.disks_are_changing))
+    nodes = with(full);
+  return nodes;
+}
+
 }  // namespace
 
 double heartbeat_seconds(const Cluster& cluster) {
@@ -201,49 +243,26 @@ void forget_failed_copies_on(Cluster& cluster, Worker& holder) {
 }
 
 void update_storage(Cluster& cluster) {
-  std::vector<StorageNode> nodes, unfit, stopping, full;
-  bool disks_are_changing = false;
+  StorageBasis basis{.health_changes = cluster.health_changes};
+  basis.standings.reserve(cluster.workers.size());
   for (auto& [name, worker] : cluster.workers) {
     if (!worker.unreached.empty() && worker.unreached_until <= cluster.now &&
         !is_saving(cluster, worker))
       retry_holders(cluster, worker);
-    // No save commits without the members of its attempt, so waiting for them costs nothing.
-    if (worker.record.down || worker.record.drained ||
-        (!worker.heard && !worker.claim && cluster.now > kPresumedStorageSeconds))
-      continue;
-    disks_are_changing = disks_are_changing || has_disk_just_changed(cluster, worker);
-    (is_full(worker)                    ? full
-     : worker.leaving                   ? stopping
-     : worker.unfit_until > cluster.now ? unfit
-                                        : nodes)
-        .push_back({name, worker.info().rack});
+    if (basis.standings.emplace_back(standing_of(cluster, worker)) != Standing::away &&
+        has_disk_just_changed(cluster, worker))
+      basis.disks_are_changing = true;
   }
-  const auto with = [&](const std::vector<StorageNode>& more) {
-    std::vector<StorageNode> all;
-    std::ranges::merge(nodes, more, std::back_inserter(all), {}, &StorageNode::name,
-                       &StorageNode::name);
-    return all;
-  };
-  // A machine that is cut off accuses sound ones, and must not weaken the saves of all the others.
-  if (!unfit.empty() &&
-      (unfit.size() >= nodes.size() || !(best_protection(nodes) >= best_protection(with(unfit)))))
-    nodes = with(unfit);
-  // Those that have been told to end would leave a new save hard to read, unless most are going,
-  // and no job could go on anyway.
-  if (!stopping.empty() && (stopping.size() > kMostStoppingForEachThatStays * nodes.size() ||
-                            !(best_protection(nodes) >= best_protection(with(stopping)))))
-    nodes = with(stopping);
-  // A full disk is its own witness, so it counts as lost however many do. But a save that would be
-  // the weaker for that waits until the disks have had their say.
-  if (nodes.empty() || (nodes.size() < kNodesForFullProtection && disks_are_changing))
-    nodes = with(full);
-  const auto is_same = [](const StorageNode& a, const StorageNode& b) {
-    return a.name == b.name && a.rack == b.rack;
-  };
-  if (std::exchange(cluster.has_new_failed_links, false) ||
-      !std::ranges::equal(nodes, cluster.storage, is_same))
-    ++cluster.storage_changes;
-  cluster.storage = std::move(nodes);
+  bool has_changed = std::exchange(cluster.has_new_failed_links, false);
+  if (basis != cluster.storage_basis) {
+    const auto is_same = [](const StorageNode& a, const StorageNode& b) {
+      return a.name == b.name && a.rack == b.rack;
+    };
+    const auto before = std::exchange(cluster.storage, choose_storage(cluster, basis));
+    has_changed = has_changed || !std::ranges::equal(before, cluster.storage, is_same);
+    cluster.storage_basis = std::move(basis);
+  }
+  if (has_changed) ++cluster.storage_changes;
 }
 
 bool is_cut_off(const Cluster& cluster, const Worker& sender) {

@@ -19,17 +19,22 @@ constexpr std::size_t kAmpleStorage = 12;  // nodes, so that one fewer protects 
 void measure_disks(Cluster& cluster, Job& job, const PendingSave& save) {
   LiveAttempt& run = *job.run;
   const double expected = run.estimate.seconds_per_last_save;  // shards' times leave out pauses
-  std::map<std::string_view, Index> shards_on;
-  for (const auto& [rank, shard] : save.shards) {
-    ++shards_on[shard.placement.owner];
-    for (const NodeName& holder : shard.placement.holders) ++shards_on[holder];
-  }
+  std::unordered_map<std::string_view, Index> counts;          // most saves need none
+  const auto shards_on = [&](const NodeName& node) {
+    if (counts.empty())
+      for (const auto& [rank, shard] : save.shards) {
+        ++counts[shard.placement.owner];
+        for (const NodeName& holder : shard.placement.holders) ++counts[holder];
+      }
+    const Index* const count = find(counts, node);
+    return count != nullptr ? *count : 0;
+  };
   const std::map<NodeName, double> known = std::exchange(run.slow_disks, {});
   for (const auto& [node, waits] : save.waits) {
     const double seconds = median(waits);
     Worker* const worker = find(cluster.workers, node);
-    if (worker == nullptr || 2 * std::ssize(waits) <= shards_on[node] ||
-        seconds < std::max(kSlowSaveSeconds, kSlowSaveFactor * expected))
+    if (worker == nullptr || seconds < std::max(kSlowSaveSeconds, kSlowSaveFactor * expected) ||
+        2 * std::ssize(waits) <= shards_on(node))
       continue;
     if (!known.contains(node))
       tell(cluster, job, "machine", fmt::format("a save waited {:.0f} s for {}", seconds, node));
@@ -39,11 +44,9 @@ void measure_disks(Cluster& cluster, Job& job, const PendingSave& save) {
     if (worker->record.slow == "disk" || !is_slow(cluster, *worker))
       mark_slow(cluster, *worker, "disk");
   }
-  for (const auto& [node, shards] : shards_on)
-    if (Worker* const worker = find(cluster.workers, NodeName(node));
-        worker != nullptr && worker->record.slow == "disk" &&
-        !run.slow_disks.contains(worker->name()))
-      mark_slow(cluster, *worker, "");
+  for (auto& [name, worker] : cluster.workers)
+    if (worker.record.slow == "disk" && !run.slow_disks.contains(name) && shards_on(name) > 0)
+      mark_slow(cluster, worker, "");
 }
 
 std::vector<Straggler> stragglers_of(const Job& job) {

@@ -92,7 +92,7 @@ void improve_running_jobs(Round& round) {
   Workers idle = round.all_idle();
   std::erase_if(idle, [&](const Worker* worker) { return !round.is_fit(*worker); });
   sort_quickest_first(round.cluster, idle);
-  const auto held = std::make_shared<const MemoryHeld>(memory_held(round.cluster));
+  const std::shared_ptr<const MemoryHeld> held = round.memory();
   for (Job* job : round.running) {
     if (!job->run || is_due_to_stop(job->next) || job->next.attempt->takeover) continue;
     improve(round, *job, round.open_to(*job, idle), Room(round.cluster, *job, held));

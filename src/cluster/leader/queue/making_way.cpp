@@ -5,6 +5,7 @@
 #include "cluster/leader/crews/shown_steps.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/queue/spares.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -27,6 +28,42 @@ void omit_those_not_needed(std::span<Job* const> jobs, std::vector<Job*>& stoppe
   omit_those_not_needed(jobs.subspan(jobs.size() / 2), stopped, suffice);
 }
 
+// Stops borrowers until the job will have `wanted` spares that are worth at least that.
+void refill(Round& round, Job& job, Index wanted, Worth least) {
+  const std::shared_ptr<const MemoryHeld> held = round.memory();
+  const auto count = [&](SpareJudge& judge, const Workers& workers) {
+    return std::ranges::count_if(workers,
+                                 [&](Worker* worker) { return judge.take(*worker, least); });
+  };
+  const auto spares_from = [&](const Job& borrower) {
+    SpareJudge judge(round.cluster, job, *held);
+    judge.assume_stopped(borrower);
+    return count(judge, round.members_of(borrower));
+  };
+  Workers at_hand = round.coming;
+  for (const NodeName& name : job.spares) at_hand.push_back(&round.cluster.workers.at(name));
+  SpareJudge judge(round.cluster, job, *held);
+  Index lacking = wanted - count(judge, at_hand);
+  if (lacking <= 0) return;
+  std::vector<Job*> borrowers;
+  for (Job* const other : round.running) {
+    if (!other->run || !has_borrowed(*other, job)) continue;
+    if (other->life().stop() == Stop::yield)
+      lacking -= spares_from(*other);
+    else if (other->next.attempt->machines() <= spares_wanted(std::ssize(job.members())))
+      borrowers.push_back(other);
+  }
+  std::ranges::stable_sort(borrowers, {}, [](const Job* other) {
+    return std::pair(other->next.attempt->machines(), -other->run->began);
+  });
+  for (Job* const other : borrowers) {
+    const Index gained = lacking > 0 ? spares_from(*other) : 0;
+    if (gained == 0) continue;
+    lacking -= gained;
+    stop_at_save(round.cluster, *other, Stop::yield, making_way_for(job));
+  }
+}
+
 }  // namespace
 
 std::optional<Crew> crew_without(Round& round, Job& job, Index least, Workers workers,
@@ -40,10 +77,11 @@ std::optional<Crew> crew_without(Round& round, Job& job, Index least, Workers wo
         workers.push_back(spare);
   }
   if (std::ssize(workers) < least) return std::nullopt;
-  MemoryHeld held = memory_held(cluster);
-  for (const Job* other : stopped)
-    for (const Worker* member : other->run->members)
-      held[member->host()] -= other->run->estimate.memory_bytes;
+  MemoryHeld held = *round.memory();
+  for (const Job* other : stopped) add_memory(held, *other, -1);
+  for (const auto& [owner, reserves] : round.good_reserves)
+    if (owner->run && !is_displaced(job) && std::ranges::count(stopped, owner) == 0)
+      for (const Worker* spare : reserves) held[spare->host()] += owner->run->estimate.memory_bytes;
   const Room room(cluster, job, std::make_shared<const MemoryHeld>(std::move(held)));
   auto crew = choose_crew(cluster, job, workers, least, room);
   if (crew && stopped.empty() && is_displaced(job))
@@ -94,30 +132,9 @@ bool recall_spares(Round& round, Job& job, Index least, const Workers& open) {
 }
 
 void refill_reserve(Round& round, Job& job) {
-  Index lacking = spares_in_reserve(job) - std::ssize(job.spares);
-  if (lacking <= 0 || job.next.attempt->takeover || round.still_searching()) return;
-  const auto spares_among = [&](const Workers& workers) {
-    return std::ranges::count_if(
-        workers, [&](const Worker* worker) { return could_be_spare(*worker, job); });
-  };
-  lacking -= spares_among(round.coming);
-  std::vector<Job*> borrowers;
-  for (Job* const other : round.running) {
-    if (!other->run || !has_borrowed(*other, job)) continue;
-    if (other->life().stop() == Stop::yield)
-      lacking -= spares_among(round.members_of(*other));
-    else if (other->next.attempt->machines() <= spares_wanted(std::ssize(job.members())))
-      borrowers.push_back(other);
-  }
-  std::ranges::stable_sort(borrowers, {}, [](const Job* other) {
-    return std::pair(other->next.attempt->machines(), -other->run->began);
-  });
-  for (Job* const other : borrowers) {
-    const Index gained = spares_among(round.members_of(*other));
-    if (lacking <= 0 || gained == 0) continue;
-    lacking -= gained;
-    stop_at_save(round.cluster, *other, Stop::yield, making_way_for(job));
-  }
+  const Index wanted = spares_in_reserve(job);
+  if (wanted == 0 || job.next.attempt->takeover || round.still_searching()) return;
+  for (const Worth least : {Worth::good, Worth::last_resort}) refill(round, job, wanted, least);
 }
 
 }  // namespace millrace::leader

@@ -87,6 +87,16 @@ bool could_do_with(Round& round, Job& job, Index least, Workers workers,
   return crew_without(round, job, least, std::move(workers), debtors).has_value();
 }
 
+// A job would choose others' spares, which are the quickest. So it borrows only if it must.
+std::optional<Crew> crew_from(Round& round, Job& job, Index least, const Workers& open) {
+  const std::unordered_set<const Worker*> spares(round.kept.begin(), round.kept.end());
+  Workers rest = open;
+  if (!is_displaced(job) &&
+      std::erase_if(rest, [&](const Worker* worker) { return spares.contains(worker); }) > 0)
+    if (auto crew = crew_without(round, job, least, std::move(rest), {})) return crew;
+  return crew_without(round, job, least, open, {});
+}
+
 }  // namespace
 
 void serve_queue(Round& round) {
@@ -155,7 +165,7 @@ void serve_queue(Round& round) {
         sound.size() < open.size() && capacity - least >= std::ssize(open) - std::ssize(sound) &&
         could_do_with(round, job, least, sound, owes))
       open = std::move(sound);
-    if (const auto crew = crew_without(round, job, least, open, {})) {
+    if (const auto crew = crew_from(round, job, least, open)) {
       if (head != nullptr) mark_overtaken(round.cluster, *head);
       round.start(job, *crew, std::span(queue).first(next - 1));
       if (!round.catching_up.contains(&job))

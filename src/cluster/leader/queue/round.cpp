@@ -1,12 +1,14 @@
 #include "cluster/leader/queue/round.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/machines/claims.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/speeds.hpp"
+#include "cluster/leader/queue/spares.hpp"
 
 namespace millrace::leader {
 
@@ -21,6 +23,8 @@ bool is_catching_up(const Job& job) {
 }
 
 constexpr Index kSparesForEachInReserve = 4;
+// A spare that is ready gives way only to one that is about this much quicker.
+constexpr double kTellingSlowness = 0.1;
 
 Index spares_of(const Job& job) {
   return job.next.attempt && job.life().has_workers()
@@ -55,14 +59,6 @@ Index spares_in_reserve(const Job& job) {
   return std::min(wanted / kSparesForEachInReserve + troubled + doubled, wanted);
 }
 
-bool could_be_spare(const Worker& worker, const Job& job) {
-  const WorkerInfo& info = worker.info();
-  const Index memory = job.run ? job.run->estimate.memory_bytes : 0;
-  return worker.is_healthy() && !worker.leaving && !is_full(worker) &&
-         worker.has(job.next.attempt->arithmetic) &&
-         memory <= std::min(info.memory_bytes, info.solver_memory_bytes.value_or(memory));
-}
-
 Round::Round(Cluster& whole) : cluster(whole) {
   for (auto& [name, worker] : cluster.workers) {
     if (worker.is_healthy() && !is_full(worker)) ++not_full;
@@ -90,6 +86,14 @@ bool Round::still_searching() const {
          });
 }
 
+const std::shared_ptr<const MemoryHeld>& Round::memory() {
+  const auto runs = [](const auto& entry) { return entry.second.run.has_value(); };
+  const std::pair<Index, Index> now(starts, std::ranges::count_if(cluster.jobs, runs));
+  if (std::exchange(memory_as_of_, now) != now || !memory_)
+    memory_ = std::make_shared<const MemoryHeld>(memory_held(cluster));
+  return memory_;
+}
+
 bool Round::is_held_from(const Job* asker, const Worker& worker) const {
   const Job* const holder =
       worker.reserved_until > cluster.now ? find(cluster.jobs, worker.reserved_for) : nullptr;
@@ -104,7 +108,7 @@ Workers Round::open_to(const Job& job, Workers workers) const {
 
 Workers Round::members_of(const Job& job) const {
   Workers members;
-  std::set<const Worker*> seen;
+  std::unordered_set<const Worker*> seen(job.members().size());
   for (const Member& member : job.members())
     if (Worker* worker = find(cluster.workers, member.name);
         worker && !worker->record.drained && seen.insert(worker).second)
@@ -166,7 +170,7 @@ void Round::start(Job& job, const Crew& crew, std::span<Job* const> ahead) {
     passed[other->id] = other->progress().ticket.number;
     if (spares_wanted(full_count(*other)) > 0) lenders.insert(other->id);
   }
-  const std::set<const Worker*> taken(crew.workers.begin(), crew.workers.end());
+  const std::unordered_set<const Worker*> taken(crew.workers.begin(), crew.workers.end());
   const auto is_left = [&](const NodeName& name) {
     return !taken.contains(find(cluster.workers, name));
   };
@@ -191,10 +195,12 @@ void Round::start(Job& job, const Crew& crew, std::span<Job* const> ahead) {
 void Round::hold_back_spares() {
   for (auto& [id, job] : cluster.jobs) {
     if (!job.next.attempt || !job.life().has_workers()) continue;
-    Index at_risk = std::ranges::count_if(job.members(), [&](const Member& member) {
-      const Worker* const worker = find(cluster.workers, member.name);
+    const auto is_at_risk = [&](const Worker* worker) {
       return worker == nullptr || !is_responsive(cluster, *worker);
-    });
+    };
+    const auto worker_of = [&](const Member& member) { return find(cluster.workers, member.name); };
+    Index at_risk = job.run ? std::ranges::count_if(job.run->members, is_at_risk)
+                            : std::ranges::count_if(job.members(), is_at_risk, worker_of);
     if (job.run && job.run->trouble_since) at_risk = std::max<Index>(at_risk, 1);
     for (auto spare = free.begin(); spare != free.end() && at_risk > 0;) {
       if (is_held_from(nullptr, **spare) || is_full(**spare)) {
@@ -213,6 +219,7 @@ void Round::keep_spares() {
   free = all_idle();
   kept.clear();
   reserves.clear();
+  good_reserves.clear();
   for (auto& [id, job] : cluster.jobs) {
     job.spares.clear();
     if (spares_of(job) > 0) keep_spares_for(job, spares_in_reserve(job), free, reserves);
@@ -221,18 +228,29 @@ void Round::keep_spares() {
     if (spares_of(job) > 0) keep_spares_for(job, spares_of(job), only_sound(free), kept);
 }
 
-void Round::keep_spares_for(Job& job, Index wanted, Workers candidates, Workers& into) {
-  std::ranges::stable_sort(candidates, {}, [&](const Worker* worker) {
-    return std::pair(!is_fit(*worker) || is_slow(cluster, *worker),
-                     !stands_by(cluster, *worker, job));
-  });
-  for (Worker* const worker : candidates) {
-    if (std::ssize(job.spares) >= wanted) break;
-    if (!could_be_spare(*worker, job) || is_held_from(nullptr, *worker)) continue;
-    job.spares.push_back(worker->name());
-    into.push_back(worker);
-    std::erase(free, worker);
-  }
+// The quickest are kept, since one slow machine holds up a whole large job.
+void Round::keep_spares_for(Job& job, Index wanted, const Workers& candidates, Workers& into) {
+  SpareJudge judge(cluster, job, *memory());
+  for (const NodeName& name : job.spares) judge.take(cluster.workers.at(name), Worth::none);
+  std::vector<std::pair<std::tuple<bool, double, bool>, Worker*>> keyed;
+  for (Worker* const worker : candidates)
+    if (!is_held_from(nullptr, *worker))
+      keyed.push_back({{!is_fit(*worker) || judge.worth_of(*worker) != Worth::good,
+                        std::round(slowness_of(cluster, *worker) / kTellingSlowness),
+                        !stands_by(cluster, *worker, job)},
+                       worker});
+  std::stable_sort(keyed.begin(), keyed.end(), [](auto& a, auto& b) { return a.first < b.first; });
+  std::unordered_set<const Worker*> taken;
+  for (const Worth least : {Worth::good, Worth::last_resort})
+    for (const auto& [key, worker] : keyed) {
+      if (std::ssize(job.spares) >= wanted) break;
+      if (taken.contains(worker) || !judge.take(*worker, least)) continue;
+      taken.insert(worker);
+      job.spares.push_back(worker->name());
+      into.push_back(worker);
+      if (&into == &reserves && least == Worth::good) good_reserves[&job].push_back(worker);
+    }
+  std::erase_if(free, [&](const Worker* worker) { return taken.contains(worker); });
 }
 
 void Round::drop_busy_workers() {

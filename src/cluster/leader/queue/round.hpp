@@ -21,14 +21,14 @@ bool has_passed(const Job& job, const Job& other);
 bool has_borrowed(const Job& job, const Job& owner);
 // How many of its spares a job does not lend: a quarter, and one for each rank that should move.
 Index spares_in_reserve(const Job& job);
-// Whether the worker could stand in for one of the job's, if only for want of a better.
-bool could_be_spare(const Worker& worker, const Job& job);
 
 class Round {
  public:
   explicit Round(Cluster& whole);
 
   bool still_searching() const;
+  // Of the jobs that run now. It is counted again only after one has started or stopped.
+  const std::shared_ptr<const MemoryHeld>& memory();
   // Whether it is reserved for a job other than `asker` that is about to start again.
   bool is_held_from(const Job* asker, const Worker& worker) const;
   Workers open_to(const Job& job, Workers workers) const;
@@ -53,6 +53,9 @@ class Round {
   Workers kept;      // as spares that may be lent, and so not in `free`
   Workers reserves;  // as spares that may not
   Workers coming;    // their attempts have ended, but they have not yet said that they are idle
+  // The good ones of `reserves`, by job. No job from the queue may take their hosts' memory for a
+  // rank.
+  std::map<const Job*, Workers> good_reserves;
   std::vector<Job*> running;
   std::vector<Job*> waiting;
   std::set<const Job*> unready;       // of those: they keep their standing, but cannot start now
@@ -62,8 +65,11 @@ class Round {
   Index starts = 0;
 
  private:
-  void keep_spares_for(Job& job, Index wanted, Workers candidates, Workers& into);
+  void keep_spares_for(Job& job, Index wanted, const Workers& candidates, Workers& into);
   void drop_busy_workers();
+
+  std::shared_ptr<const MemoryHeld> memory_;
+  std::pair<Index, Index> memory_as_of_;  // `starts`, and how many jobs ran
 };
 
 // A restart is no way past the queue: it takes more workers only where the job could grow.

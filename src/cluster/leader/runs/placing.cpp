@@ -148,8 +148,10 @@ void sort_quickest_first(const Cluster& cluster, Workers& workers) {
 void place_ranks(Cluster& cluster, Job& job, std::span<Worker* const> idle, Room room) {
   LiveAttempt& run = *job.run;
   const bool is_forced = must_move(job);
-  if (std::exchange(run.seconds_judged, run.seconds_measured) == run.seconds_measured && !is_forced)
-    return;
+  // The ranks' times are news only once in each period of the heartbeats.
+  const auto period = static_cast<Index>(heartbeat_seconds(cluster));
+  if (run.seconds_measured - run.seconds_judged < period && !is_forced) return;
+  run.seconds_judged = run.seconds_measured;
   const AttemptRecord& attempt = *job.next.attempt;
   const bool only_catches_up = job.life().stop() != Stop::none;
   const Workers spares = spares_among(cluster, job, idle, room);

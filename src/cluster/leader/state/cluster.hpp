@@ -5,9 +5,11 @@
 #include <deque>
 #include <limits>
 #include <unordered_map>
+#include <unordered_set>
 #include <variant>
 
 #include "cluster/leader/state/log.hpp"
+#include "cluster/leader/state/name_table.hpp"
 #include "cluster/leader/state/records.hpp"
 #include "planning/planner.hpp"
 #include "saving/placement.hpp"
@@ -162,7 +164,7 @@ struct CrewPlan {
   std::vector<NodeName> members;  // by rank
 };
 
-using BytesByHost = std::map<std::string, double, std::less<>>;
+using BytesByHost = std::unordered_map<std::string, double>;
 
 // What a job takes on the workers' disks, as last counted.
 struct KeptBytes {
@@ -341,6 +343,16 @@ struct NumericOrder {
   }
 };
 
+// All that Cluster::storage was last chosen from.
+struct StorageBasis {
+  enum class Standing : char { away, fit, unfit, stopping, full };
+
+  std::vector<Standing> standings;  // of the workers, in the order of their names
+  Index health_changes = -1;
+  bool disks_are_changing = false;
+  bool operator==(const StorageBasis&) const = default;
+};
+
 struct Cluster {
   Index term = 0;
   Index author = 0;  // as in Mark; unlike `term`, it is not used again after a restore
@@ -349,7 +361,7 @@ struct Cluster {
   double date = 0;       // seconds since 1970, by this leader's clock
   double clock_lag = 0;  // behind the latest steady date that an earlier leader stored
 
-  std::map<NodeName, Worker> workers;
+  NameTable<Worker> workers;
   std::map<JobId, Job, NumericOrder> jobs;
   std::map<std::pair<std::string, std::string>, JobId> submissions;  // by user and request id
   std::map<DatasetId, Dataset> datasets;
@@ -368,6 +380,7 @@ struct Cluster {
   Index serial = 0;    // for the ids of uploads, holds and repairs
 
   std::vector<StorageNode> storage;  // where new copies may go
+  StorageBasis storage_basis;
   Index storage_changes = 0;
   bool has_new_failed_links = false;  // that `storage_changes` has yet to count
   Index health_changes = 0;
@@ -381,7 +394,7 @@ struct Cluster {
   std::deque<std::pair<RecordId, Index>> touched;
   std::set<RecordId> is_touched;
   Index touches = 0;
-  std::set<NodeName> to_order;
+  std::unordered_set<NodeName> to_order;
 
   Turn turn() const { return {term, requests}; }
   // No leader of any cluster gives it out again.
@@ -400,7 +413,10 @@ struct Cluster {
 template <class Map, class Key>
 auto* find(Map& map, const Key& key) {
   const auto found = map.find(key);
-  return found == map.end() ? nullptr : &found->second;
+  if constexpr (std::is_pointer_v<decltype(found)>)
+    return found;
+  else
+    return found == map.end() ? nullptr : &found->second;
 }
 
 // A job that users can see, or null. A rebuild is none.
