@@ -149,6 +149,11 @@ double stable_long_rate(Peaks peaks) {
   return std::max(peaks.eddy_speed / kMostEddyCfl, peaks.swept_damping / kMostDamping);
 }
 
+// A limit of the plain step, which a long one may pass by this part.
+double eased_if_long(double rate, double part, AccurateSteps steps) {
+  return rate > 0 ? rate / (1 + part * steps.long_share(1 / rate)) : rate;
+}
+
 }  // namespace
 
 double AccurateSteps::long_share(double size) const {
@@ -199,8 +204,8 @@ double StepSize::stable_rate(Peaks peaks) const {
   const double both =
       std::max(peaks.broad_speed_and_damping, peaks.lasting * (peaks.speed + peaks.damping));
   const double broad = std::max((lag + turn) / kMostLag, (both + turn) / kMostTurnAndDamping);
-  const double long_share = broad > 0 ? accurate_steps(peaks).long_share(1 / broad) : 0;
-  return std::max({peaks.speed / kDefaultCfl, broad / (1 + kWideningOfLongStep * long_share),
+  return std::max({peaks.speed / kDefaultCfl,
+                   eased_if_long(broad, kWideningOfLongStep, accurate_steps(peaks)),
                    peaks.damping / kMostDamping, peaks.lasting * peaks.gradient / kMostGradient});
 }
 
@@ -225,10 +230,11 @@ double StepSize::accurate_rate(Peaks peaks) const {
   return std::max({long_rate(peaks), peaks.eddies / kMostEddyTurn, peaks.frequency / kMostTurn});
 }
 
+// The energy's error is reckoned as for the plain weights, which a long step passes at equal error.
 double StepSize::rate_for_errors(Peaks peaks) const {
-  return portable::pow(
-      std::max(peaks.energy_error / most_energy_error_, peaks.scalar_error / most_scalar_error_),
-      1.0 / 3);
+  const double of_energy = portable::pow(peaks.energy_error / most_energy_error_, 1.0 / 3);
+  const double of_scalars = portable::pow(peaks.scalar_error / most_scalar_error_, 1.0 / 3);
+  return std::max(eased_if_long(of_energy, kMostLengthening, accurate_steps(peaks)), of_scalars);
 }
 
 double StepSize::choose(Peaks peaks, double previous) const {

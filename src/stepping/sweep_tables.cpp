@@ -161,6 +161,14 @@ Horizontal SweepTables::mean_of_lag(Index j) const {
   return {(1 - kMeanFlowShare) * mean.u, (cross_flow ? 1 - kMeanFlowShare : 1) * mean.w};
 }
 
+double SweepTables::undamped_part(Index j) const {
+  const double dt = plan.stages.empty() ? 0 : plan.stages[0].dt;
+  double diffusivity = band.viscosity();
+  for (const ScalarTables& scalar : scalars)
+    diffusivity = std::min(diffusivity, scalar.band.viscosity());
+  return 1 / (1 + 2 * diffusivity * dt * spacings[j].per_dy * spacings[j].per_dy);
+}
+
 CurvatureWeights SweepTables::curvature_weights(Index j) const {
   if (plan.stages.empty() || plan.stages[0].long_share == 0) return {};
   const double dt = plan.stages[0].dt;

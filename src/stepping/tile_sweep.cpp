@@ -403,6 +403,7 @@ bool TileSweep<Real>::try_delivery() {
     const Box box{{j, j + 1}, tile_.z, tile_.x};
     delivery.ends_x = box.x.end == delivery.divergence.box.x.end;
     delivery.ends_z = box.z.end == delivery.divergence.box.z.end;
+    delivery.share_of_v *= tables_.undamped_part(j);
     for (BasicView<Real>& field : delivery.velocity) field = field.sub(box);
     delivery.divergence = delivery.divergence.sub(box);
     DeliveredBits<Real> bits =

@@ -234,9 +234,7 @@ void Totals::finish_planes(const SweepTables& tables) {
     const double deviation =
         std::sqrt(std::max(share * sums[kSquaredLag] - surplus * surplus, 0.0));
     const double above_mean = surplus + 2 * deviation;
-    // At most, since all that the fluctuations add may be v's.
-    const double broad_speed =
-        std::min(speed_of(means.at(j), spacing) + above_mean / kShareOfVInLag, peaks.speed);
+    const double broad_speed = std::min(speed_of(means.at(j), spacing) + above_mean, peaks.speed);
     peaks.broad_lag =
         std::max(peaks.broad_lag, speed_of(tables.mean_of_lag(j), spacing) + above_mean);
     stirring_ = std::max(stirring_, above_mean);
