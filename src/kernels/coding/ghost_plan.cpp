@@ -21,6 +21,7 @@ void add_line(GhostPlan& plan, std::vector<GhostLine>& lines, GhostLine line, In
   line.place = plan.places;
   plan.places += round_up(line.count(), vector_values);
   plan.cells += line.count();
+  plan.heads += line.has_head() ? 1 : 0;
   lines.push_back(line);
 }
 

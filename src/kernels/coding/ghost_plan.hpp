@@ -25,16 +25,23 @@ struct Rounding {
 
 // With B a step down in y and D the difference along the line, what travels of a line is
 // D^along (1 - fade B)^in_y. High orders suit fine rounding, but amplify coarse rounding's noise.
+// A flow is smoothest in y beside a wall, and along the line in the core, so the sender tunes two
+// of those numbers as it goes.
+struct Tuning {
+  static constexpr int kFades = 10, kMostAlong = 4;
+
+  std::uint8_t fade : 4;  // in parts of kFades
+  std::uint8_t along : 4;
+};
 struct Differences {
   int in_y = 0;
-  double fade = 0;
-  int along = 0;
+  Tuning first{};      // in a message
   int least_bits = 0;  // of a layer that they suit
 };
 // The first is for a patch, whose cells are not in a row.
-inline constexpr std::array kDifferences{Differences{5, 0.8, 0}, Differences{5, 0.75, 2, 16},
-                                         Differences{5, 0.7, 1, 14}, Differences{3, 0.8, 1, 11},
-                                         Differences{2, 0.75, 1, 0}};
+inline constexpr std::array kDifferences{Differences{6, {7, 0}},     Differences{6, {7, 2}, 18},
+                                         Differences{5, {7, 2}, 16}, Differences{4, {7, 1}, 14},
+                                         Differences{3, {8, 1}, 11}, Differences{2, {7, 1}, 0}};
 // In place of an index into those, for a line of v that follows from the plane below.
 inline constexpr int kByContinuity = kDifferences.size();
 
@@ -42,6 +49,9 @@ inline constexpr int kByContinuity = kDifferences.size();
 // values.
 struct GhostLine {
   Index count() const { return z.size() * x.size(); }
+  bool has_head() const {
+    return predictor > 0 && predictor < kByContinuity && count() > Tuning::kMostAlong;
+  }
 
   int field = 0;
   Range z, x;
@@ -67,6 +77,7 @@ struct GhostPlan {
   Table<GhostLine> lines;  // by predictor, as the coder needs, and then by layer
   Index places = 0;
   Index cells = 0;
+  Index heads = 0;  // the lines that have one
 };
 
 }  // namespace millrace::inline kernels
