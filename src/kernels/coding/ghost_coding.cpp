@@ -35,21 +35,15 @@ class PlaneCoder {
       std::memcpy(coder.streams.next_byte, &exponent, sizeof exponent);
       read_quantum(coder, field);
     }
-    if (has_tunings(coder)) {
-      tune(coder, coder.plan.lines);
-      std::memcpy(coder.streams.next_byte, &coder.tunings, sizeof coder.tunings);
-      read_tunings(coder);
-    }
-    code_lines<true>(coder, below, coder.plan.lines, Misses(coder), [](const GhostLine&) {});
+    code_lines<true>(coder, below, coder.plan.lines, coder.misses.data(), [](const GhostLine&) {});
     std::fill_n(&coder.misses[coder.plan.cells], kLanes, 0);
     BitCursor(coder.streams).write_plane(coder.misses.data());
   }
 
   static HWY_FLATTEN void decode(Coder& coder, Fields fields, Index j, const Spacing& below) {
     for (int field = 0; field < std::ssize(coder.quanta); ++field) read_quantum(coder, field);
-    if (has_tunings(coder)) read_tunings(coder);
     BitCursor(coder.streams).read_plane(coder.misses.data());
-    code_lines<false>(coder, below, coder.plan.lines, Misses(coder),
+    code_lines<false>(coder, below, coder.plan.lines, coder.misses.data(),
                       [&](const GhostLine& line)
                           HWY_ATTR { scatter(coder, line, fields[line.field], j); });
   }
@@ -68,6 +62,7 @@ class PlaneCoder {
 
   // Predictions need this much room below overflow.
   static constexpr int kHeadroomBits = 16;
+  static constexpr int kMostAlong = kDifferences[1].along.back();
 
   static HWY_INLINE Reals all(double value) { return hn::Set(kTag, static_cast<Real>(value)); }
   static HWY_INLINE Reals at(const Real* first) { return hn::LoadU(kTag, first); }
@@ -99,12 +94,11 @@ class PlaneCoder {
         __builtin_prefetch(cells + up + i, 1, 2);
       return copy(values, line.x.size(), cells);
     }
+    for (Index k = line.fetched.begin; k < line.fetched.end; ++k)
+      __builtin_prefetch(cells + up + k * stride, 1, 2);
     for (Index i = line.x.size(); i > 0; --i, ++cells, values += rows) {
 #pragma GCC unroll 4
-      for (Index k = 0; k < rows; ++k) {
-        __builtin_prefetch(cells + up + k * stride, 1, 2);
-        cells[k * stride] = values[k];
-      }
+      for (Index k = 0; k < rows; ++k) cells[k * stride] = values[k];
     }
   }
 
@@ -147,15 +141,6 @@ class PlaneCoder {
     coder.scales[field] = power_of_two(-exponent);
   }
 
-  static HWY_INLINE bool has_tunings(const Coder& coder) {
-    return coder.planes_done % Coder::kTunedPlanes == Coder::kTunedPlanes / 2;
-  }
-
-  static HWY_INLINE void read_tunings(Coder& coder) {
-    std::memcpy(&coder.tunings, coder.streams.next_byte, sizeof coder.tunings);
-    coder.streams.next_byte += sizeof coder.tunings;
-  }
-
   static HWY_INLINE Real power_of_two(int exponent) {
     return std::bit_cast<Real>(static_cast<Word>(exponent + Limits::max_exponent - 1)
                                << (Limits::digits - 1));
@@ -187,11 +172,11 @@ class PlaneCoder {
   template <int Number>
   class ByDifferences {
    public:
-    HWY_INLINE ByDifferences(Coder& coder, const Spacing& /*below*/)
-        : ByDifferences(coder, coder.tunings[Number]) {}
-    HWY_INLINE ByDifferences(Coder& coder, Tuning tuning)
-        : values_(coder.values.data()), along_(tuning.along) {
-      const auto& weights = kWeights[tuning.fade][std::min<Index>(coder.planes_done, kOrder)];
+    HWY_INLINE ByDifferences(Coder& coder, const Spacing& below) : values_(coder.values.data()) {
+      const Index shape = std::ranges::count_if(
+          kShapeBounds, [&](double bound) { return below.per_dx > bound * below.per_dy; });
+      along_ = kDifferences[Number].along[shape];
+      const auto& weights = kWeights[shape][std::min<Index>(coder.planes_done, kOrder)];
       Index slot = coder.planes_done % kOrder;
 #pragma GCC unroll 8
       for (int n = 0; n < kOrder; ++n) {
@@ -220,13 +205,13 @@ class PlaneCoder {
     static constexpr int kOrder = kDifferences[Number].in_y;
     // The terms of 1 - (1 - fade B)^order. A message's first planes take the lower orders.
     static constexpr auto kWeights = [] {
-      std::array<std::array<std::array<Real, kOrder>, kOrder + 1>, 16> weights{};
-      for (int fade = 0; fade <= Tuning::kFades; ++fade)
+      std::array<std::array<std::array<Real, kOrder>, kOrder + 1>, kShapes> weights{};
+      for (std::size_t shape = 0; shape < kShapes; ++shape)
         for (int order = 0; order <= kOrder; ++order) {
           double term = -1;
           for (int n = 0; n < order; ++n) {
-            term *= -1.0 * fade / Tuning::kFades * (order - n) / (n + 1);
-            weights[fade][order][n] = static_cast<Real>(term);
+            term *= -kDifferences[Number].fade[shape] * (order - n) / (n + 1);
+            weights[shape][order][n] = static_cast<Real>(term);
           }
         }
       return weights;
@@ -239,139 +224,54 @@ class PlaneCoder {
     Reals from_nearer_;
   };
 
-  // For each order along the line, a sum that grows as the logarithms of the misses do.
-  template <int Number>
-  static HWY_INLINE auto costs_of(Coder& coder, const GhostLine& line, Tuning tuning) {
-    ByDifferences<Number> predictor(coder, tuning);
-    const Rounder rounder(coder, line);
-    const hn::RebindToSigned<Tag> signed_tag;
-    RunningDifference<WordTag> differences[Tuning::kMostAlong + 1];
-    std::array<Words, Tuning::kMostAlong + 1> sums;
-    sums.fill(hn::Zero(kWordTag));
-    for (Index n = 0; n < line.count(); n += kLanes) {
-      Words miss = rounder.nearest(at(&coder.values[line.place + n])) -
-                   rounder.nearest(predictor.predict(line, n));
-      const auto inside = hn::FirstN(kWordTag, std::min(line.count() - n, kLanes));
-      for (int along = 0; along <= Tuning::kMostAlong; ++along) {
-        const Reals size = hn::Abs(hn::ConvertTo(kTag, hn::BitCast(signed_tag, miss))) + all(1);
-        const Words logarithm = hn::ShiftRight<Limits::digits - 5>(hn::BitCast(kWordTag, size));
-        sums[along] = sums[along] + hn::IfThenElseZero(inside, logarithm);
-        miss = differences[along].of(miss);
-      }
-    }
-    std::array<Word, Tuning::kMostAlong + 1> costs;
-    for (int along = 0; along <= Tuning::kMostAlong; ++along)
-      costs[along] = hn::GetLane(hn::SumOfLanes(kWordTag, sums[along]));
-    return costs;
-  }
-
-  // Gives this predictor, and the later ones, the best tuning for its longest line. The fade moves
-  // by one part at most.
-  template <int Number = 0>
-  static HWY_NOINLINE void tune(Coder& coder, std::span<const GhostLine> lines) {
-    const GhostLine* longest = nullptr;
-    for (; !lines.empty() && lines.front().predictor == Number; lines = lines.subspan(1))
-      if (longest == nullptr || lines.front().count() > longest->count()) longest = lines.data();
-    const int last = coder.tunings[Number].fade;
-    Word least = ~Word{0};
-    for (const int fade : {last, last - 1, last + 1}) {
-      if (longest == nullptr || fade < 0 || fade > Tuning::kFades) continue;
-      Tuning tried{static_cast<std::uint8_t>(fade), 0};
-      const auto costs = costs_of<Number>(coder, *longest, tried);
-      for (; tried.along <= (Number == 0 ? 0 : Tuning::kMostAlong); ++tried.along) {
-        if (costs[tried.along] < least) coder.tunings[Number] = tried;
-        least = std::min(least, costs[tried.along]);
-      }
-    }
-    if constexpr (Number + 1 < kByContinuity) tune<Number + 1>(coder, lines);
-  }
-
-  // Where the next line's head goes, and the rest of its misses.
-  struct Misses {
-    explicit Misses(Coder& coder)
-        : head(coder.misses.data()), rest(head + Coder::kHead * coder.plan.heads) {}
-
-    Word* head;
-    Word* rest;
-  };
-
-  class Rounder {
-   public:
-    HWY_INLINE Rounder(const Coder& coder, const GhostLine& line)
-        : quantum_(all(coder.quanta[line.field] * static_cast<Real>(line.coarseness))),
-          scale_(all(coder.scales[line.field] / static_cast<Real>(line.coarseness))) {}
-
-    // The multiple of the quantum, plus a constant.
-    HWY_INLINE Words nearest(Reals value) const {
-      return hn::BitCast(kWordTag, multiply_add(value, scale_, all(kRounder<Real>)));
-    }
-    HWY_INLINE Reals value_of(Words multiple) const {
-      return (hn::BitCast(kTag, multiple) - all(kRounder<Real>)) * quantum_;
-    }
-
-   private:
-    Reals quantum_, scale_;
-  };
-
   // Those with this predictor, and then the later ones.
   template <bool Encodes, int Number = 0, class Done>
   static HWY_INLINE void code_lines(Coder& coder, const Spacing& below,
-                                    std::span<const GhostLine> lines, Misses misses,
+                                    std::span<const GhostLine> lines, Word* misses,
                                     const Done& done) {
     if (!lines.empty() && lines.front().predictor == Number) {
       std::conditional_t<Number == kByContinuity, ByContinuity, ByDifferences<Number>> predictor(
           coder, below);
       for (; !lines.empty() && lines.front().predictor == Number; lines = lines.subspan(1)) {
-        code_with_head<Encodes>(coder, predictor, lines.front(), misses);
+        code_line<Encodes>(coder, predictor, lines.front(), misses);
         done(lines.front());
+        misses += lines.front().count();
       }
     }
     if constexpr (Number < kByContinuity)
       code_lines<Encodes, Number + 1>(coder, below, lines, misses, done);
   }
 
-  // Meanwhile a head borrows the places just before the line's other misses.
-  template <bool Encodes, class Predictor>
-  static HWY_INLINE void code_with_head(Coder& coder, Predictor& predictor, const GhostLine& line,
-                                        Misses& misses) {
-    std::array<Word, Coder::kHead> displaced, head;
-    const bool has_head = line.has_head();
-    Word* const first = misses.rest - (has_head ? Coder::kHead : 0);
-    if (has_head) std::memcpy(&displaced, first, sizeof head);
-    if (has_head && !Encodes) std::memmove(first, misses.head, sizeof head);
-    code_line<Encodes>(coder, predictor, line, first);
-    misses.rest = first + line.count();
-    if (!has_head) return;
-    std::memcpy(&head, first, sizeof head);
-    std::memcpy(first, &displaced, sizeof head);
-    if (Encodes) std::memcpy(misses.head, &head, sizeof head);
-    misses.head += Coder::kHead;
-  }
-
   // Either way it leaves the rounded values in place. `line` is a copy, which no store can change.
   template <bool Encodes, class Predictor>
   static HWY_INLINE void code_line(Coder& coder, Predictor& predictor, const GhostLine line,
                                    Word* misses) {
-    const Rounder rounder(coder, line);
-    RunningDifference<WordTag> differences[Tuning::kMostAlong];
+    const auto coarseness = static_cast<Real>(line.coarseness);
+    const Reals quantum = all(coder.quanta[line.field] * coarseness);
+    const Reals scale = all(coder.scales[line.field] / coarseness);
+    const Reals rounder = all(kRounder<Real>);
+    const auto nearest = [&](Reals value) HWY_ATTR {
+      return hn::BitCast(kWordTag, multiply_add(value, scale, rounder));
+    };
+    RunningDifference<WordTag> differences[kMostAlong];
     const auto along_line = [&](Words miss) HWY_ATTR {
 #pragma GCC unroll 4
-      for (int order = 0; order < Tuning::kMostAlong; ++order)
+      for (int order = 0; order < kMostAlong; ++order)
         if (order < predictor.along())
           miss = Encodes ? differences[order].of(miss) : differences[order].undo(miss);
       return miss;
     };
     Real* const values = &coder.values[line.place];
     for (Index n = 0, count = line.count(); n < count; n += kLanes) {
-      const Words predicted = rounder.nearest(predictor.predict(line, n));
+      const Words predicted = nearest(predictor.predict(line, n));
       Words multiple;
       if constexpr (Encodes) {
-        multiple = rounder.nearest(at(values + n));
+        multiple = nearest(at(values + n));
         hn::StoreU(along_line(multiple - predicted), kWordTag, misses + n);
       } else {
         multiple = along_line(hn::LoadU(kWordTag, misses + n)) + predicted;
       }
-      const Reals value = rounder.value_of(multiple);
+      const Reals value = (hn::BitCast(kTag, multiple) - rounder) * quantum;
       hn::Store(value, kTag, values + n);
       predictor.learn(line.place + n, value);
     }
@@ -390,8 +290,7 @@ template <class Coder>
 Index bytes_before_rows(const Coder& coder, Index planes) {
   const Index of_plane =
       std::ssize(coder.streams.widths) / 2 + coder.quanta.size() * sizeof(typename Coder::Exponent);
-  const Index tuned = ceil_div(planes, Coder::kTunedPlanes);
-  return round_up(planes * of_plane + tuned * Index{sizeof coder.tunings}, sizeof(std::uint64_t));
+  return round_up(planes * of_plane, sizeof(std::uint64_t));
 }
 
 template <class Word>
@@ -428,7 +327,6 @@ void GhostCoder<Real>::begin(std::span<std::uint8_t> room, Index planes) {
   streams.rows = reinterpret_cast<Word*>(code + before);
   streams.last_row = (std::ssize(room) - before) / streams.kRowBytes - 1;
   streams.bits = planes_done = 0;
-  std::ranges::transform(kDifferences, tunings.begin(), &Differences::first);
   std::ranges::fill(streams.widths, 0);
   std::ranges::fill(values_below.span(), Real{0});
   std::ranges::fill(history.span(), Real{0});

@@ -21,12 +21,6 @@ struct GhostCoder {
   using Fields = std::span<const BasicView<Real>>;
   static constexpr int kMostBits = std::numeric_limits<Real>::digits - 2;  // as kRounder allows
 
-  // The first misses of a line lack cells to differ from, and so are larger. These many of each
-  // line go first, where they widen no group of the others.
-  static constexpr Index kHead = Tuning::kMostAlong;
-  // The tunings are chosen, and sent, in the middle of each run of this many planes.
-  static constexpr Index kTunedPlanes = 16;
-
   explicit GhostCoder(const GhostPlan& plan);
 
   // The room for the code of this many planes.
@@ -46,10 +40,9 @@ struct GhostCoder {
   BufferOf<Real> history;            // by place, for a ring of planes: what the nearer layers left
   std::vector<Word> misses;          // of each cell, without gaps
   std::vector<Real> quanta, scales;  // for each field: its quantum, and the reciprocal
-  std::array<Tuning, kDifferences.size()> tunings{};
   Index planes_done = 0;
 
-  // The code is each plane's exponents, any tunings and widths, and then the streams' rows.
+  // The code is each plane's exponents and widths, and then the streams' rows.
   std::uint8_t* code = nullptr;
   BitStreams<Word> streams;
 };

@@ -23,25 +23,27 @@ struct Rounding {
   int kept = 0;  // of the bits that layers further from the cut would do without
 };
 
+// A plane's *shape* is the count of these that dy / dx exceeds in it. Values are smoothest in y
+// where cells are flat, and along the line where they are tall.
+inline constexpr std::array kShapeBounds{0.12, 0.2, 0.33, 0.5, 0.75};
+inline constexpr std::size_t kShapes = kShapeBounds.size() + 1;
+
 // With B a step down in y and D the difference along the line, what travels of a line is
 // D^along (1 - fade B)^in_y. High orders suit fine rounding, but amplify coarse rounding's noise.
-// A flow is smoothest in y beside a wall, and along the line in the core, so the sender tunes two
-// of those numbers as it goes.
-struct Tuning {
-  static constexpr int kFades = 10, kMostAlong = 4;
-
-  std::uint8_t fade : 4;  // in parts of kFades
-  std::uint8_t along : 4;
-};
 struct Differences {
   int in_y = 0;
-  Tuning first{};      // in a message
+  std::array<double, kShapes> fade{};
+  std::array<int, kShapes> along{};
   int least_bits = 0;  // of a layer that they suit
 };
 // The first is for a patch, whose cells are not in a row.
-inline constexpr std::array kDifferences{Differences{6, {7, 0}},     Differences{6, {7, 2}, 18},
-                                         Differences{5, {7, 2}, 16}, Differences{4, {7, 1}, 14},
-                                         Differences{3, {8, 1}, 11}, Differences{2, {7, 1}, 0}};
+inline constexpr std::array kDifferences{
+    Differences{7, {0.85, 0.8, 0.75, 0.7, 0.65, 0.6}},
+    Differences{7, {0.85, 0.8, 0.7, 0.6, 0.55, 0.5}, {0, 1, 1, 2, 2, 3}, 18},
+    Differences{5, {0.9, 0.8, 0.7, 0.65, 0.6, 0.55}, {0, 1, 1, 2, 2, 2}, 16},
+    Differences{4, {0.85, 0.8, 0.7, 0.7, 0.55, 0.5}, {0, 1, 1, 1, 2, 2}, 14},
+    Differences{3, {0.9, 0.9, 0.8, 0.7, 0.65, 0.6}, {0, 0, 0, 1, 1, 1}, 11},
+    Differences{2, {0.9, 0.9, 0.9, 0.75, 0.7, 0.6}, {0, 0, 0, 1, 1, 1}, 0}};
 // In place of an index into those, for a line of v that follows from the plane below.
 inline constexpr int kByContinuity = kDifferences.size();
 
@@ -49,15 +51,13 @@ inline constexpr int kByContinuity = kDifferences.size();
 // values.
 struct GhostLine {
   Index count() const { return z.size() * x.size(); }
-  bool has_head() const {
-    return predictor > 0 && predictor < kByContinuity && count() > Tuning::kMostAlong;
-  }
 
   int field = 0;
   Range z, x;
   Index place = 0;
   double coarseness = 1;  // its quantum over its field's
   int predictor = 0;
+  Range fetched;  // the rows, from its first, whose next plane it brings into the cache
 
   // Differences are taken of what the two layers nearer the cut, with these weights, leave.
   std::array<Index, 2> nearer{};
@@ -77,7 +77,6 @@ struct GhostPlan {
   Table<GhostLine> lines;  // by predictor, as the coder needs, and then by layer
   Index places = 0;
   Index cells = 0;
-  Index heads = 0;  // the lines that have one
 };
 
 }  // namespace millrace::inline kernels

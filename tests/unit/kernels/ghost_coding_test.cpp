@@ -50,7 +50,7 @@ Ghosts<Real> send(Ghosts<Real> ghosts, int sender_bits = 512, int receiver_bits 
                   Index chunks = 1) {
   const std::vector roundings(4, Rounding{ghosts.bits});
   const GhostPlan plan(ghosts.boxes, ghosts.side, roundings, kVectorValues<Real>);
-  const Spacing spacing({1, 1, 8, 8, tanh_faces(16, 0)}, 0);
+  const Grid grid{1, 1, 8, 8, tanh_faces(32, 2.5)};  // with planes of every shape
   GhostCoder<Real> sender(plan);
   GhostCoder<Real> receiver(plan);
   Ghosts<Real> arrived = ghosts;
@@ -62,7 +62,7 @@ Ghosts<Real> send(Ghosts<Real> ghosts, int sender_bits = 512, int receiver_bits 
       limit_vector_width(bits);
       coder.begin(code, y.size());
       const std::array views{cells.view(0), cells.view(1), cells.view(2), cells.view(3)};
-      for (Index j = y.begin; j < y.end; ++j) (coder.*method)(views, j, spacing);
+      for (Index j = y.begin; j < y.end; ++j) (coder.*method)(views, j, {grid, j});
     };
     pass(sender, &GhostCoder<Real>::encode, ghosts, sender_bits);
     code.resize(sender.bytes());
