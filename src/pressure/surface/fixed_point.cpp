@@ -1,160 +1,131 @@
+// The code is the step. Unless that is zero, the count of rows, the widths and the rows follow.
+// Last come the values that go as they are.
 #include "pressure/surface/fixed_point.hpp"
 
-#include <emmintrin.h>
-
-#include <algorithm>
-#include <array>
-#include <bit>
 #include <cstring>
-#include <utility>
 
 #include "base/error.hpp"
-#include "base/rounder.hpp"
 
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "pressure/surface/fixed_point.cpp"
+#include <hwy/foreach_target.h>
+// foreach_target.h comes first.
+#include <hwy/highway.h>
+
+#include "kernels/coding/bit_streams-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace millrace::inline pressure::packing::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+using Streams = BitStreams<std::uint64_t>;
+using Cursor = kernels::HWY_NAMESPACE::BitCursor<std::uint64_t>;
+constexpr Index kPlane = 2 * Streams::kLanes;
+constexpr hn::CappedTag<double, Streams::kLanes> kReals;
+constexpr hn::CappedTag<std::int64_t, Streams::kLanes> kIntegers;
+constexpr hn::CappedTag<std::uint64_t, Streams::kLanes> kWords;
+
+// Returns whether every value fitted.
+HWY_FLATTEN bool pack(std::span<const double> values, double step, Streams& streams) {
+  const auto per_step = hn::Set(kReals, 1 / step);
+  Cursor cursor(streams);
+  HWY_ALIGN std::uint64_t multiples[kPlane];
+  for (Index first = 0; first < std::ssize(values); first += kPlane) {
+    for (Index n = 0; n < kPlane; n += hn::MaxLanes(kReals)) {
+      const auto steps = hn::LoadU(kReals, &values[first + n]) * per_step;
+      if (!hn::AllTrue(kReals, hn::Abs(steps) < hn::Set(kReals, 0x1p62))) return false;
+      hn::Store(hn::BitCast(kWords, hn::ConvertTo(kIntegers, hn::Round(steps))), kWords,
+                multiples + n);
+    }
+    cursor.write_plane(multiples);
+  }
+  return true;
+}
+
+HWY_FLATTEN void unpack(Streams& streams, double step, std::span<double> values) {
+  Cursor cursor(streams);
+  HWY_ALIGN std::uint64_t multiples[kPlane];
+  for (Index first = 0; first < std::ssize(values); first += kPlane) {
+    cursor.read_plane(multiples);
+    for (Index n = 0; n < kPlane; n += hn::MaxLanes(kReals)) {
+      const auto steps = hn::BitCast(kIntegers, hn::Load(kWords, multiples + n));
+      hn::StoreU(hn::ConvertTo(kReals, steps) * hn::Set(kReals, step), kReals, &values[first + n]);
+    }
+  }
+}
+
+}  // namespace millrace::inline pressure::packing::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace millrace::inline pressure {
+namespace packing {
+
+HWY_EXPORT(pack);
+HWY_EXPORT(unpack);
+
+}  // namespace packing
 namespace {
 
-constexpr Index kGroup = 16;
-constexpr auto kRounderBits = std::bit_cast<std::uint64_t>(kRounder<double>);
-constexpr int kWidestQuick = 51;  // of the integers that kRounder converts
-// One unaligned word holds any field of up to this width, from any bit of its first byte.
-constexpr int kWidest = 56;
-constexpr int kVerbatim = 64;
-// Words are written and read whole, so they may pass the end of the last group by this much.
-constexpr Index kSlack = 8;
+using namespace packing;
+using packing::HWY_STATIC_DISPATCH(kPlane);
+using packing::HWY_STATIC_DISPATCH(Streams);
 
-template <class T>
-T load(const std::uint8_t* from) {
-  T value;
-  std::memcpy(&value, from, sizeof value);
-  return value;
-}
+Index bytes_of_widths(Index packed) { return round_up(packed / kPlane, sizeof(std::uint64_t)); }
 
-template <class T>
-void store(T value, std::uint8_t* to) {
-  std::memcpy(to, &value, sizeof value);
-}
-
-// A group's integers. The loops over them have fixed lengths, and compilers vectorise them.
-using Integers = std::array<std::uint64_t, kGroup>;
-
-// Packs the first kCount, which are not negative. Narrow ones are first joined in pairs.
-template <Index kCount>
-std::uint8_t* pack(Integers& fields, int width, std::uint8_t* to) {
-  if constexpr (kCount > 2) {
-    if (2 * width <= kWidest) {
-      for (Index n = 0; n < kCount / 2; ++n) fields[n] |= fields[n + kCount / 2] << width;
-      return pack<kCount / 2>(fields, 2 * width, to);
-    }
-  }
-  std::uint64_t pending = 0;
-  int bits = 0;
-#pragma GCC unroll 16
-  for (Index n = 0; n < kCount; ++n) {
-    pending |= fields[n] << bits;
-    store(pending, to);
-    bits += width;
-    to += bits >> 3;
-    pending >>= bits & ~7;
-    bits &= 7;
-  }
-  return to;
-}
-
-template <Index kCount>
-void unpack(const std::uint8_t* from, int width, Integers& fields) {
-  const std::uint64_t mask = (std::uint64_t{1} << width) - 1;
-  if constexpr (kCount > 2) {
-    if (2 * width <= kWidest) {
-      unpack<kCount / 2>(from, 2 * width, fields);
-      for (Index n = 0; n < kCount / 2; ++n) {
-        fields[n + kCount / 2] = fields[n] >> width;
-        fields[n] &= mask;
-      }
-      return;
-    }
-  }
-#pragma GCC unroll 16
-  for (int n = 0, bit = 0; n < kCount; ++n, bit += width)
-    fields[n] = load<std::uint64_t>(from + (bit >> 3)) >> (bit & 7) & mask;
-}
-
-// What makes every integer of a width positive or zero.
-std::uint64_t bias_of(int width) { return std::uint64_t{1} << (width - 1); }
-
-std::uint8_t* write_group(std::span<const double> values, double per_step, std::uint8_t* to) {
-  if (std::ssize(values) == kGroup) {
-    Integers integers;
-    const auto convert = [&](const auto& rounded) {
-      std::uint64_t changes = 1;  // from one bit to the next, of which the last is to the sign
-      for (Index n = 0; n < kGroup; ++n) {
-        integers[n] = rounded(values[n] * per_step);
-        changes |= integers[n] ^ (integers[n] << 1);
-      }
-      return static_cast<int>(std::bit_width(changes));
-    };
-    int width = convert(
-        [](double x) { return std::bit_cast<std::uint64_t>(x + kRounder<double>) - kRounderBits; });
-    // What does not fit, and NaN, become the lowest integer.
-    if (width > kWidestQuick)
-      width = convert([](double x) { return _mm_cvtsd_si64(_mm_set_sd(x)); });
-    if (width <= kWidest) {
-      *to++ = width;
-      for (std::uint64_t& integer : integers) integer += bias_of(width);
-      return pack<kGroup>(integers, width, to);
-    }
-  }
-  *to++ = kVerbatim;
-  std::memcpy(to, values.data(), values.size_bytes());
-  return to + values.size_bytes();
-}
-
-void read_group(const std::uint8_t* from, int width, double step, std::span<double> values) {
-  if (width == kVerbatim) {
-    std::memcpy(values.data(), from, values.size_bytes());
-    return;
-  }
-  Integers integers;
-  unpack<kGroup>(from, width, integers);
-  if (width > kWidestQuick) {
-    for (Index n = 0; n < kGroup; ++n)
-      values[n] =
-          static_cast<double>(static_cast<std::int64_t>(integers[n] - bias_of(width))) * step;
-    return;
-  }
-  const std::uint64_t offset = kRounderBits - bias_of(width);
-  for (Index n = 0; n < kGroup; ++n)
-    values[n] = (std::bit_cast<double>(integers[n] + offset) - kRounder<double>)*step;
+// The thread keeps them, so that a step allocates nothing.
+Streams& streams_at(std::uint8_t* code, Index packed, Index rows) {
+  thread_local Streams streams;
+  streams.widths.assign(Streams::groups_for(kPlane), 0);
+  streams.next_byte = code;
+  streams.rows = reinterpret_cast<std::uint64_t*>(code + bytes_of_widths(packed));
+  streams.last_row = rows - 1;
+  streams.bits = 0;
+  return streams;
 }
 
 }  // namespace
 
 std::uint8_t* write_fixed_point(std::span<const double> values, double step, std::uint8_t* to) {
   if (values.empty()) return to;
-  store(step, to);
-  to += sizeof step;
-  const double per_step = 1 / step;
-  for (Index first = 0; first < std::ssize(values); first += kGroup)
-    to = write_group(values.subspan(first, std::min(kGroup, std::ssize(values) - first)), per_step,
-                     to);
-  return std::fill_n(to, kSlack, 0);
+  const auto put = [&](const auto& number) {
+    to = std::ranges::copy(bytes_of(std::span(&number, 1)), to).out;
+  };
+  const Index packed = std::ssize(values) / kPlane * kPlane;
+  Streams& streams = streams_at(to + sizeof step + sizeof(Index), packed, packed);
+  if (packed > 0 && step > 0 && HWY_DYNAMIC_DISPATCH(pack)(values.first(packed), step, streams)) {
+    const Index rows = streams.bits / Streams::kWordBits + 1;
+    put(step);
+    put(rows);
+    to += bytes_of_widths(packed) + rows * Streams::kRowBytes;
+    values = values.subspan(packed);
+  } else {
+    put(0.0);
+  }
+  return std::ranges::copy(bytes_of(values), to).out;
 }
 
 ByteView read_fixed_point(ByteView bytes, std::span<double> values) {
   if (values.empty()) return bytes;
   const auto take = [&](Index count) {
-    if (std::ssize(bytes) < count + kSlack) fail("a message of the pressure solve is too short");
+    if (std::ssize(bytes) < count) fail("a message of the pressure solve is too short");
     return std::exchange(bytes, bytes.subspan(count)).data();
   };
-  const auto step = load<double>(take(sizeof(double)));
-  for (Index first = 0; first < std::ssize(values); first += kGroup) {
-    const Index count = std::min(kGroup, std::ssize(values) - first);
-    const int width = *take(1);
-    if (width != kVerbatim && (width < 1 || width > kWidest || count < kGroup))
-      fail("a message of the pressure solve is damaged");
-    read_group(take(ceil_div(count * width, 8)), width, step, values.subspan(first, count));
+  double step = 0;
+  std::memcpy(&step, take(sizeof step), sizeof step);
+  if (step != 0) {
+    const Index packed = std::ssize(values) / kPlane * kPlane;
+    Index rows = 0;
+    std::memcpy(&rows, take(sizeof rows), sizeof rows);
+    if (rows < 1 || rows > packed) fail("a message of the pressure solve is damaged");
+    const std::uint8_t* const code = take(bytes_of_widths(packed) + rows * Streams::kRowBytes);
+    Streams& streams = streams_at(const_cast<std::uint8_t*>(code), packed, rows);
+    HWY_DYNAMIC_DISPATCH(unpack)(streams, step, values.first(packed));
+    values = values.subspan(packed);
   }
-  return bytes.subspan(kSlack);
+  std::memcpy(values.data(), take(std::ssize(bytes_of(values))), values.size_bytes());
+  return bytes;
 }
 
 }  // namespace millrace::inline pressure
+#endif

@@ -1,8 +1,9 @@
 // Shortens doubles by rounding them to multiples of a step. Values that are small beside the
 // round-off of what they will be added to then take few bits.
 //
-// Each sixteen values have a byte for their width in bits, and are then packed as integers. Those
-// too large for that, or not finite, go as they are, and so do the few that are left over.
+// The multiples are packed as kernels/coding/bit_streams.hpp says, sixteen to a plane. The few that
+// are left over go as they are. So do they all, if one is too large for an integer or not finite.
+// The code must be aligned to eight bytes, and its size is a multiple of that.
 #pragma once
 
 #include <span>
@@ -13,7 +14,7 @@
 namespace millrace::inline pressure {
 
 // The most that `count` values take.
-constexpr Index fixed_point_room(Index count) { return 8 * count + count / 16 + 32; }
+constexpr Index fixed_point_room(Index count) { return 9 * count + 96; }
 
 // `step` is a power of two, or zero to keep every bit. Returns the end of what it wrote.
 std::uint8_t* write_fixed_point(std::span<const double> values, double step, std::uint8_t* to);

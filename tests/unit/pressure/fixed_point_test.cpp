@@ -7,6 +7,8 @@
 #include <limits>
 #include <random>
 
+#include "base/vector_width.hpp"
+
 namespace millrace {
 namespace {
 
@@ -35,8 +37,26 @@ TEST(FixedPoint, KeepsEachValueToHalfAStepAtEveryWidth) {
   }
 }
 
+TEST(FixedPoint, RoundsToTheEvenMultipleWhateverTheVectorsAtEitherEnd) {
+  std::vector<double> values, nearest;
+  for (int bits = 0; bits < 62; ++bits)
+    for (const double part : {-0.5, 0.5, std::nextafter(0.5, 0), 1.5})
+      for (const double sign : {-1, 1}) values.push_back(sign * (std::ldexp(1, bits) - 1 + part));
+  nearest = values;
+  for (double& value : nearest) value = std::nearbyint(value);
+  for (const int writer : {64, 128, 256, 512})
+    for (const int reader : {64, 128, 256, 512}) {
+      limit_vector_width(writer);
+      const Bytes bytes = written(values, 1);
+      limit_vector_width(reader);
+      std::vector<double> found(values.size());
+      read_fixed_point(bytes, found);
+      EXPECT_EQ(found, nearest) << writer << " to " << reader;
+    }
+}
+
 TEST(FixedPoint, TakesOnlyTheBitsAboveTheStep) {
-  EXPECT_LT(written(std::vector(1600, -2047.3), 1).size(), 1600 * 12.6 / 8);
+  EXPECT_LT(written(std::vector(16000, -2047.3), 1).size(), 16000 * 12.55 / 8);
 }
 
 TEST(FixedPoint, KeepsEveryBitWithNoStepAndBesideValuesThatAreNotFinite) {
@@ -47,6 +67,11 @@ TEST(FixedPoint, KeepsEveryBitWithNoStepAndBesideValuesThatAreNotFinite) {
   expect_same({0.1, -0.0, Limits::denorm_min(), Limits::max()}, 0);
   expect_same({0.1, Limits::quiet_NaN()}, 1);
   expect_same({0.1, -Limits::infinity()}, 1);
+  for (const double odd : {Limits::quiet_NaN(), Limits::infinity(), -0x1p62}) {
+    std::vector values(48, 0.1);
+    values[20] = odd;
+    expect_same(values, 1);
+  }
 }
 
 TEST(FixedPoint, RefusesAShortOrDamagedMessage) {
