@@ -18,7 +18,7 @@ Gauges::Gauges(const Case& settings, Team& team, terms::Terms& terms)
   noted_.reserve(kUsualRowsNoted * readings_.size());
 }
 
-void Gauges::read(const Flow& flow) {
+void Gauges::read(const Flow& flow, const std::function<void()>& meanwhile) {
   if (!reduction_) return;
   const Grid& grid = settings_.grid;
   const Box& box = flow.u.box();
@@ -46,6 +46,7 @@ void Gauges::read(const Flow& flow) {
   for (Index j = 0; j < grid.ny(); ++j)
     for (Index n = 0; n < count; ++n) sums_[n] += by_plane_[j * count + n];
   reduction_->start(sums_);
+  meanwhile();
   reduction_->finish(sums_);
   for (Index n = 0; n < count; ++n)
     readings_[n] = {flow.time, sums_[n],

@@ -14,7 +14,9 @@ class Gauges {
   Gauges(const Case& settings, Team& team, terms::Terms& terms);
 
   // Every rank calls it, for the start and after each step. It reads no ghosts.
-  void read(const Flow& flow);
+  // `meanwhile` is called while the sums travel.
+  void read(
+      const Flow& flow, const std::function<void()>& meanwhile = [] {});
   void move_to(double time);
   std::span<const terms::Reading> readings() const { return readings_; }
 

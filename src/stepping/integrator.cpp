@@ -87,7 +87,7 @@ void Integrator<Real>::make_step(std::optional<double> size) {
   history_.noise = dt * peaks_.divergence;
   history_.accurate = step_size_.accurate_steps(peaks_);
   measured_ = false;
-  gauges_.read(flow());
+  gauges_.read(flow(), [&] { stepper_.await_first_ghosts(); });
   stepper_.mean_equations().find_hydrostatic(now_.means, history_.time, hydrostatic_);
 }
 

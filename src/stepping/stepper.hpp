@@ -61,6 +61,8 @@ class Stepper {
   // travel until they are awaited, as the next sweep does when it needs them.
   double correct();
   void await_ghosts(HaloPart part = HaloPart::all);
+  // Those without which the next sweep cannot begin.
+  void await_first_ghosts() { await_ghosts(tiling_.tiles[0].needs); }
 
   void set_inherited(bool inherited) {
     await_ghosts();
