@@ -1,0 +1,124 @@
+# The chain of waits
+
+## The problem
+
+On 952 one-core machines a step took 0.40 s, and the median machine was busy for 0.15. With almost no work a step still took 0.1 s. So it seemed that
+a quarter of the step was spent passing messages along, and the plan was to shorten the chain. **That guess was wrong.** A trace showed that the slowest
+machine hardly waits. The chain was left as it is, and the effort went into that machine's own work.
+
+## The chain
+
+For 34 x 28 pencils of 96 x 512 x 90 cells in mixed precision. Messages are counted from the code. Bytes are from a trace of 17 x 6 such pencils.
+
+| Round | Messages a rank | KB a rank | Who passes it on | Can it hold up the rank that is last? |
+| --- | --- | --- | --- | --- |
+| The halo: four faces and four corners, each in two halves | 16 | 2,020 | Nobody | Only if a neighbour is slow too |
+| The join along x: to two pencils on either side | 4 | 186 | | No. Their messages are already there |
+| Its second round: the sum of a run of five, to six far pencils | 6 | 6 | The stepping thread of the run's middle | No. The runs that it hears from do not contain it |
+| The join along z, likewise | 4 + 5 | 203 | The same | No. The other rows do not depend on it |
+| Beside the whole solve, the totals: four hops up a tree, and four down | 2; 21 at the root | 49 | The reading thread | If eight hops outlast its solve |
+
+A step is nine rounds deep, but that counts rounds for machines that all arrive together. The last machine needs an answer to its own message only
+in the totals. Eight hops of 1.5 ms are well within its solve of 30 to 50 ms.
+
+## The trace
+
+`bench --trace` records each send, arrival and wait, and `benchmarks/solver/critical_path.py` follows them backwards. The clocks need not agree:
+the quickest messages each way give their offsets. These are 171 steps on 102 machines, at "Trace a benchmark's messages, and find the critical path".
+
+| | ms a step |
+| --- | --- |
+| The step | 265 |
+| Not waiting: the median machine; the slowest on average; the slowest of each step | 113; 222; 257 |
+| On the critical path: work; the part of that for which the stepping thread had the core | 254; 170 |
+| The joins' messages, 1.35 a step | 6 |
+| Halos, in one step of ten. Two stalls make most of it | 5 |
+| The totals | Never |
+
+On 96 other machines the step took 251 ms, and each step's slowest 249. With pencils of 12 x 48 x 12 it took 33 ms, of which 20 were hops, and the totals were a third of
+those. So **a step with no work says little about one with work**: its hops lie end to end, and in a real step they pass while the slowest machine computes.
+
+A small message takes 1.1 ms at the median, 6 at the 99th percentile and 15 at the 99.9th. Half a face, 250 KB, takes 4.8, 18 and 59.
+
+## What was tried on those machines
+
+A trial build changed its behaviour every three steps, so that all variants met the same machines. Each had 27 or 30 steps. The step's own mean scatters by
+10 ms, and the median machine's work by about 2.
+
+| ms | The step | The median machine's work | The critical path's messages | With tiny pencils |
+| --- | --- | --- | --- | --- |
+| As it is | 265 | 110.5 | 10 | 31 |
+| A flat tree: one level in x and one in z | 262 | 110.0 | 5 | 33 |
+| The stepping thread at `SCHED_IDLE`, so that the tunnel always goes first | 258 | 112.5 | 14 | 37 |
+| Spinning while it waits, so that the virtual core never halts | 262 | 112.7 | 9 | 32 |
+| One halo message for each neighbour | 274 | 108.3 | 29 | |
+| Four | 273 | 113.2 | 3 | |
+| Reno, with a least timeout of 20 ms, in a run of its own | 263 | 109.3 | 7 | |
+
+No median hop got shorter. A message costs about 0.2 ms of work, so one for each neighbour would save 1 to 2%. But twice in those 27 steps a corner's
+message, then twice its usual size, took 280 and 360 ms while both machines were awake. That happened in none of the other 144. I did not find the cause, so there are still two.
+
+**Stalls of 210 ms are the tunnel's.** About 40 messages took that long at the first large all-to-all of the statistics, in each run, and mostly from the same
+machines. Those machines counted as many TCP timeouts, each resending about 16 segments, where our message is two. A shorter timeout on our own sockets
+changed nothing. I first blamed a receive window too small for packets of 60,000 bytes, but `ss` showed a window of 1 MB or more in a copy of that pattern on one machine.
+
+| Not built | Why |
+| --- | --- |
+| Totals that are used a step late, or ride on the joins; x and z at once | All the hops together are 4% of the step |
+| Inner tiles while the halo travels, on one core | The slowest machine does not wait for halos |
+| Slack between steps | By the recorded work, the slowest mean of 2, 4 or 10 steps is 251, 242 or 235 ms, against 257. [A late far field](late-far-field.md) cost more than that |
+
+**Slow machines stay slow.** I ranked them by the first 30 steps, or by the run before, left some out, and scaled the others' recorded work up to match. This is a model, not a run:
+
+| Machines left out, of 102 | 0 | 2 | 5 | 10 | 15 | 20 |
+| --- | --- | --- | --- | --- | --- | --- |
+| ms a step, in the rest of the run | 260 | 241 | 226 | 197 | 206 | 213 |
+| In the next run | 259 | 230 | 205 | 206 | 217 | 230 |
+
+So on such machines a twentieth to a tenth are best kept as spares. That is worth more than everything else on this page.
+
+## Fewer bytes
+
+The network takes a quarter of a machine's busy time, at about 10 ns a byte. So one bit on every ghost is worth 2% of a step, and may cost at most 35 cycles
+for each vector at each end. Only changes that leave the ghosts' values alone were tried. These are the bits for one place on a face across x and one across z, summed
+over the layers of u, w and p, in developed flow at Re_tau 1000 with a stretch of 2.4:
+
+| Prediction, fitted by least squares | With a width for each 16 | With adaptive Rice codes |
+| --- | --- | --- |
+| As it was, and not fitted | 136 | 121 |
+| Up to 20 weights, for the whole height | 133 | 119 |
+| The same, for each of 16 bands | 123 | 111 |
+| With shifts along the line too | 121 | 109 |
+| With up to 94 neighbours, the cells just before it in the line among them | 104 | 93 |
+
+The last row cannot be decoded in vectors, and I estimate that Rice codes would cost what they save. The bands were worth having. [On a milder grid](ghost-coding.md) they had gained only 0.1 bit.
+
+| KB of one pencil's halo | Stretch 2.4, step 700 | Another box, step 500 | Stretch 1.3 | Natural, 256 planes | That in double |
+| --- | --- | --- | --- | --- | --- |
+| Before | 2,076 | 2,148 | 2,096 | 1,270 | 4,847 |
+| The sender tunes the fade and the order every 16 planes, on one line | 1,961 | 2,042 | 2,046 | 1,248 | 4,807 |
+| On all lines | 1,943 | 2,020 | 2,026 | 1,237 | 4,796 |
+| The same, without moving each line's first misses into groups of their own | 1,953 | 2,021 | 2,029 | 1,237 | 4,800 |
+| A table by dy / dx, with fourth differences along the line in the core | 1,961 | 2,022 | 2,085 | 1,268 | 4,844 |
+| **That table, with third differences** | 1,957 | 2,023 | 2,054 | 1,255 | 4,829 |
+
+The table was fitted to the first field. It takes the same time as before, within about 4%. Tuning took about a tenth more, and 130 lines; it is in the commit
+"Let a halo's sender tune its predictors".
+
+## The solve
+
+The joins' amplitudes had a packer of their own, in scalar code. They now use the halos' bit streams. For one rank of 34 x 28, by `pressure_benchmark --alone`, twice in turn on a busy machine:
+
+| The exchange, in ns a point | Before | Now |
+| --- | --- | --- |
+| Float | 0.38, 0.38 | 0.18, 0.21 |
+| Float, with AVX2 | 0.38, 0.36 | 0.24, 0.21 |
+| Double | 0.61, 0.59 | 0.31, 0.31 |
+
+Mixed precision kept its bits on 2 x 2 and 16 x 3 pencils. Double did not: a few very large amplitudes used to take their whole group along unrounded.
+
+## Turbines
+
+A farm's step waited for the sum over its discs, and only then decoded its halo. It now decodes while the sum travels, and the bits are the same. On the median
+machine decoding takes 9 ms, and on the slowest 21, against about 10 for eight hops. That has not been timed on separate machines. The sum
+could ride with the totals only by being [a step late, or unprojected](turbines.md), and either would change the thrust.
