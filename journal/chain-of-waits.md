@@ -12,7 +12,7 @@ For 34 x 28 pencils of 96 x 512 x 90 cells in mixed precision. Messages are coun
 
 | Round | Messages a rank | KB a rank | Who passes it on | Can it hold up the rank that is last? |
 | --- | --- | --- | --- | --- |
-| The halo: four faces and four corners, each in two halves | 16 | 2,020 | Nobody | Only if a neighbour is slow too |
+| The halo: four faces, each in two halves, and four corners | 12, and 16 before | 2,020 | Nobody | Only if a neighbour is slow too |
 | The join along x: to two pencils on either side | 4 | 186 | | No. Their messages are already there |
 | Its second round: the sum of a run of five, to six far pencils | 6 | 6 | The stepping thread of the run's middle | No. The runs that it hears from do not contain it |
 | The join along z, likewise | 4 + 5 | 203 | The same | No. The other rows do not depend on it |
@@ -56,7 +56,11 @@ A trial build changed its behaviour every three steps, so that all variants met 
 | Reno, with a least timeout of 20 ms, in a run of its own | 263 | 109.3 | 7 | |
 
 No median hop got shorter. A message costs about 0.2 ms of work, so one for each neighbour would save 1 to 2%. But twice in those 27 steps a corner's
-message, then twice its usual size, took 280 and 360 ms while both machines were awake. That happened in none of the other 144. I did not find the cause, so there are still two.
+message, then twice its usual size, took 280 and 360 ms while both machines were awake. That happened in none of the other 144, and I did not find the cause.
+A second run, on 102 slower machines, had no such stall in 90 steps, and the work fell from 198.0 to 195.5 ms.
+
+A link that works beside the core wants the first half to leave early, though. Between four namespaces at 720 Mbit/s (`slow_links.py`), one message raised the critical path's
+messages from 4 ms to 16. So **faces still go in halves, and each corner now goes whole.** By those figures that saves 0.6% of the work; it was not timed by itself.
 
 **Stalls of 210 ms are the tunnel's.** About 40 messages took that long at the first large all-to-all of the statistics, in each run, and mostly from the same
 machines. Those machines counted as many TCP timeouts, each resending about 16 segments, where our message is two. A shorter timeout on our own sockets
