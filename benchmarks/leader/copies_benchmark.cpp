@@ -1,5 +1,7 @@
-// The leader's processor time for the care of stored data, with 10,000 workers and four datasets.
-// Nothing is stored, so the packing of manifests is not counted.
+// The leader's processor time and memory for the care of stored data, with 10,000 workers and four
+// datasets. The packing of manifests is counted by itself.
+#include <malloc.h>
+
 #include <ctime>
 
 #include "cluster/leader/data/datasets.hpp"
@@ -12,21 +14,26 @@ namespace {
 constexpr Index kWorkers = 10'000;
 constexpr Index kDatasets = 4;
 
-void populate(Cluster& cluster) {
+DatasetRecord populate(Cluster& cluster) {
   std::vector<NodeName> names;
   for (Index number = 0; number < kWorkers; ++number)
     greet(cluster, {.name = names.emplace_back(fmt::format("node{}", number)),
                     .rack = fmt::format("rack{}", number / 20)});
   update_storage(cluster);
   DatasetRecord record;
-  for (const Placement& placement : place_shards(names, cluster.storage))
-    record.manifest.shards.push_back({.rank = Rank(std::ssize(record.manifest.shards)),
-                                      .bytes = 500'000'000,
-                                      .placement = placement});
-  for (Index step = 1; step <= kDatasets; ++step) {
-    record.manifest.id = {"1", Attempt(1), Step(step)};
-    adopt(cluster, record);
+  for (const Placement& placement : place_shards(names, cluster.storage)) {
+    const Index rank = std::ssize(record.manifest.shards);
+    std::vector<Piece> pieces;
+    for (const char* const array : {"u", "v", "w", "p", "q"})
+      pieces.push_back({array, {{0, 1536}, {0, 64}, {100 * rank, 100 * rank + 100}}});
+    record.manifest.shards.push_back({Rank(rank), pieces, 500'000'000, 0, placement});
   }
+  return record;
+}
+
+double heap_bytes() {
+  const struct mallinfo2 heap = mallinfo2();
+  return static_cast<double>(heap.uordblks + heap.hblkhd);
 }
 
 // Every repair succeeds at once.
@@ -52,7 +59,21 @@ void measure(std::string_view what, const std::function<void()>& work) {
 
 void measure_all() {
   Cluster cluster;
-  populate(cluster);
+  DatasetRecord record = populate(cluster);
+  std::vector<Bytes> packed;
+  measure("packing the manifests", [&] {
+    for (Index step = 1; step <= kDatasets; ++step) {
+      record.manifest.id = {"1", Attempt(1), Step(step)};
+      packed.push_back(pack(record));
+    }
+  });
+  record = {};
+  const double before = heap_bytes();
+  for (const Bytes& bytes : packed) {
+    measure("loading one", [&] { adopt(cluster, unpack<DatasetRecord>(bytes)); });
+    fmt::print("  {} bytes a shard are stored; {:.1f} MB of memory so far\n",
+               bytes.size() / kWorkers, (heap_bytes() - before) / 1e6);
+  }
   Repairer repairer(cluster);
   measure("a new leader's first second", [&] { pass(cluster, repairer, 1); });
   measure("five minutes of scrubbing", [&] { pass(cluster, repairer, 300); });

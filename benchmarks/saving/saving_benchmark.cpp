@@ -1,7 +1,9 @@
-// One worker's save of 4 million points (160 MB), among eleven Keepers on loopback and one disk.
-// The CPU column is the whole process's: the owner's and all its holders'.
+// One worker's save of 4 million points (160 MB), among Keepers on loopback and one disk. The first
+// argument is their number, which decides the code. The CPU column is the whole process's: the
+// owner's and all its holders'.
 #include <benchmark/benchmark.h>
 
+#include "saving/rebuilding.hpp"
 #include "saving/storage_cluster.hpp"
 
 namespace millrace::inline saving::storage {
@@ -11,7 +13,7 @@ const Box kBlock{{0, 64}, {0, 64}, {0, 976}};
 const Box kTinyBlock{{0, 8}, {0, 8}, {0, 16}};
 
 struct Saver {
-  explicit Saver(const Box& block) {
+  Saver(const benchmark::State& state, const Box& block) : cluster(state.range(0)) {
     for (const char* name : {"u", "v", "w", "p", "q"}) fields.emplace_back(name, block);
     for (const KnownArray& field : fields) arrays.push_back(field.named());
   }
@@ -35,7 +37,7 @@ struct Saver {
       eventually([&] { return !std::filesystem::exists(cluster.folder(node.name) / id.text()); });
   }
 
-  StorageCluster cluster{11};
+  StorageCluster cluster;
   const NodeName owner = StorageCluster::name(0);
   DatasetId id = kSave;
   std::vector<KnownArray> fields;
@@ -44,7 +46,7 @@ struct Saver {
 };
 
 void stop_the_stepping(benchmark::State& state) {
-  Saver saver(kBlock);
+  Saver saver(state, kBlock);
   while (state.KeepRunning()) {
     saver.write();
     state.PauseTiming();
@@ -54,7 +56,7 @@ void stop_the_stepping(benchmark::State& state) {
 }
 
 void protect(benchmark::State& state) {
-  Saver saver(kBlock);
+  Saver saver(state, kBlock);
   while (state.KeepRunning()) {
     state.PauseTiming();
     saver.remove_and_wait();
@@ -64,13 +66,13 @@ void protect(benchmark::State& state) {
   }
 }
 
-// The argument is the number of lost nodes, the owner first.
+// The second argument is the number of lost nodes, the owner first.
 void restore(benchmark::State& state) {
-  Saver saver(kBlock);
+  Saver saver(state, kBlock);
   saver.write();
   saver.protect();
-  std::vector<NodeName> lost;
-  for (Index i = 0; i < state.range(0); ++i) lost.push_back(StorageCluster::name(i));
+  std::vector<NodeName> lost = nodes_of(saver.record.placement);
+  lost.resize(state.range(1));
   std::vector<double> values(kBlock.size());
   while (state.KeepRunning()) {
     DatasetReader reader = saver.cluster.reader({saver.id, {}, {saver.record}}, lost);
@@ -80,7 +82,7 @@ void restore(benchmark::State& state) {
 }
 
 void tiny_save(benchmark::State& state) {
-  Saver saver(kTinyBlock);
+  Saver saver(state, kTinyBlock);
   while (state.KeepRunning()) {
     saver.write();
     saver.protect();
@@ -102,10 +104,10 @@ void timed(benchmark::internal::Benchmark* benchmark) {
   benchmark->Unit(benchmark::kMillisecond)->MeasureProcessCPUTime()->UseRealTime();
 }
 
-BENCHMARK(stop_the_stepping)->Apply(timed);
-BENCHMARK(protect)->Apply(timed);
-BENCHMARK(restore)->Arg(0)->Arg(1)->Arg(3)->Apply(timed);
-BENCHMARK(tiny_save)->Apply(timed);
+BENCHMARK(stop_the_stepping)->Arg(11)->Apply(timed);
+BENCHMARK(protect)->Arg(11)->Arg(kNodesForWideCode)->Apply(timed);
+BENCHMARK(restore)->ArgsProduct({{11, kNodesForWideCode}, {0, 1, 3}})->Apply(timed);
+BENCHMARK(tiny_save)->Arg(11)->Arg(kNodesForWideCode)->Apply(timed);
 BENCHMARK(place_four_thousand)->Apply(timed);
 
 }  // namespace

@@ -13,9 +13,12 @@
 namespace millrace::inline planning {
 namespace {
 
-constexpr double kProcessBytes = 60e6;   // worker and solver, without their arrays
-constexpr double kFragmentShare = 1.25;  // 8 + 2 fragments
+constexpr double kProcessBytes = 60e6;  // worker and solver, without their arrays
 constexpr double kMoreThanAnyDisk = 1e18;
+
+// The fragments on each disk, over the size of a shard. Those of a smaller job in a large cluster
+// lie largely on other workers.
+double fragment_share(const Layout& layout) { return layout.ranks() < 24 ? 10.0 / 8 : 20.0 / 15; }
 
 double seconds_of(const StepWork& work, const MachineFigures& machine) {
   return work.arithmetic_seconds / machine.arithmetic_speed +
@@ -55,9 +58,9 @@ Estimate estimate(const Case& settings, const Layout& layout, const MachineFigur
                 .bytes_per_step = static_cast<Index>(work.bytes),
                 .messages_per_step = static_cast<Index>(work.messages),
                 .seconds_per_step = seconds_of(work, machine)};
-  const double sent = layout.ranks() > 1 ? kFragmentShare * most.state_bytes : 0;
+  const double sent = layout.ranks() > 1 ? fragment_share(layout) * most.state_bytes : 0;
   const double kept = kept_bytes_of_rank(settings, layout, most.state_bytes, most.seconds_per_step);
-  most.save_disk_bytes = (1 + kFragmentShare) * most.state_bytes;
+  most.save_disk_bytes = (1 + fragment_share(layout)) * most.state_bytes;
   most.disk_bytes =
       std::min(2.0 * most.save_disk_bytes + kept / kKeptShareOfDisk, kMoreThanAnyDisk);
   most.seconds_per_last_save = std::max(sent / machine.network_bytes_per_second,

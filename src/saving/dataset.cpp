@@ -110,6 +110,16 @@ Index Manifest::format() const {
   return 1;
 }
 
+template <class T, class Kept>
+void to_json(Json& json, const InternedList<T, Kept>& list) {
+  json = list.to_vector();
+}
+
+template <class T, class Kept>
+void from_json(const Json& json, InternedList<T, Kept>& list) {
+  list = json.get<std::vector<T>>();
+}
+
 MILLRACE_JSON(DatasetId, job, attempt, step, kind)
 MILLRACE_JSON(ShardId, dataset, rank)
 MILLRACE_JSON(Placement, owner, data_fragments, holders)

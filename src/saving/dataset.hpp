@@ -14,10 +14,12 @@
 #include "grid/grid.hpp"
 #include "grid/view.hpp"
 #include "messages/address.hpp"
+#include "saving/interned.hpp"
 
 namespace millrace::inline saving {
 
 using NodeName = std::string;
+using NodeNames = InternedList<NodeName, Interned<NodeName>>;
 using JobId = std::string;
 
 enum class DatasetKind { save, records, upload };
@@ -47,7 +49,7 @@ struct ShardId {
 struct Placement {
   NodeName owner;
   Index data_fragments = 0;
-  std::vector<NodeName> holders;  // of fragment 0, 1, ...; none on a cluster of one
+  NodeNames holders;  // of fragment 0, 1, ...; none on a cluster of one
   bool operator==(const Placement&) const = default;
 };
 
@@ -73,7 +75,7 @@ struct Piece {
 // What a shard holds, and how to know it.
 struct ShardRecord {
   Rank rank;
-  std::vector<Piece> pieces;
+  InternedList<Piece> pieces;
   Index bytes = 0;
   std::uint64_t checksum = 0;
   Placement placement;

@@ -89,7 +89,7 @@ JoinPlan::JoinPlan(std::span<const Manifest* const> parts) {
   Index merged = kMostMerged;
   for (const Manifest* part : finest_first) {
     for (const ShardRecord& model : part->shards) {
-      std::vector<Piece> pieces = model.pieces;
+      std::vector<Piece> pieces = model.pieces.to_vector();
       std::erase_if(pieces, [&](const Piece& piece) { return !uncut.contains(piece.array); });
       Index bytes = 0;
       for (Piece& piece : pieces) {
@@ -103,7 +103,9 @@ JoinPlan::JoinPlan(std::span<const Manifest* const> parts) {
       }
       ++merged;
       shards_.back().bytes += bytes;
-      for (Piece& piece : pieces) add_piece(shards_.back().pieces, std::move(piece));
+      std::vector<Piece> all = shards_.back().pieces.to_vector();
+      for (Piece& piece : pieces) add_piece(all, std::move(piece));
+      shards_.back().pieces = all;
     }
     for (const auto& [array, length] : lengths_in(*part)) uncut.erase(array);
   }
@@ -111,7 +113,7 @@ JoinPlan::JoinPlan(std::span<const Manifest* const> parts) {
 
 std::vector<JoinSource> JoinPlan::sources(Index number,
                                           std::span<const Manifest* const> parts) const {
-  const std::vector<Piece>& wanted = shards_[number].pieces;
+  const std::vector<Piece>& wanted = shards_[number].pieces.kept();
   std::vector<JoinSource> sources;
   for (auto outlines = outlines_.begin(); const Manifest* part : parts) {
     JoinSource source{part->id};
@@ -120,7 +122,7 @@ std::vector<JoinSource> JoinPlan::sources(Index number,
       if (meet(outline, wanted))
         std::copy_if(part->shards.begin() + first, part->shards.begin() + end,
                      std::back_inserter(source.shards),
-                     [&](const ShardRecord& shard) { return meet(shard.pieces, wanted); });
+                     [&](const ShardRecord& shard) { return meet(shard.pieces.kept(), wanted); });
       first = end;
     }
     if (!source.shards.empty()) sources.push_back(std::move(source));

@@ -1,6 +1,5 @@
-// A shard is lost only with its owner *and* more holders than it has parity fragments. So two
-// parity fragments survive any three workers, and any rack if at most two holders share the
-// owner's.
+// A shard is lost only with its owner *and* more holders than it has parity fragments. So m
+// parity fragments survive any m + 1 workers, and any rack if at most m holders share the owner's.
 #include "saving/placement.hpp"
 
 #include <algorithm>
@@ -16,6 +15,10 @@ namespace {
 // To survive the loss of a rack, the other nodes must hold a copy of all that is in it. Beyond
 // this many of its nodes for each of them, their disks and links would stop every save.
 constexpr Index kMostLopsided = 16;
+
+// A wide code's holders are the best spread among this many more nodes. That evens out racks which
+// lack a few machines, and no node holds over a fifth more than its share for it.
+constexpr Index kSpareCandidates = 4;
 
 constexpr Index kAbsent = -1;
 
@@ -38,6 +41,9 @@ class Census {
   Index size() const { return std::ssize(nodes_); }
   Index racks() const { return std::ssize(rack_sizes_); }
   const NodeName& name(Index node) const { return nodes_[node].name; }
+  const std::string& rack_label(Index node) const {
+    return nodes_[node].rack.empty() ? name(node) : nodes_[node].rack;
+  }
   Index find(const NodeName& name) const {
     const auto found = numbers_.find(name);
     return found == numbers_.end() ? kAbsent : found->second;
@@ -49,21 +55,39 @@ class Census {
   Index rack_of(Index node) const { return rack_of_[node]; }
   Index rack_size(Index rack) const { return rack_sizes_[rack]; }
 
+  // Calls `visit` with each place in `nodes`, and how many nodes up to there are in its rack.
+  void count_by_rack(std::span<const Index> nodes, const auto& visit) const {
+    counts_.resize(racks());
+    for (Index place = 0; place < std::ssize(nodes); ++place)
+      visit(place, ++counts_[rack_of(nodes[place])]);
+    for (const Index node : nodes) counts_[rack_of(node)] = 0;
+  }
+
  private:
   std::span<const StorageNode> nodes_;
   std::unordered_map<std::string_view, Index> numbers_;
   std::vector<Index> rack_of_;
   std::vector<Index> rack_sizes_;
+  mutable std::vector<Index> counts_;  // by rack; all are 0 outside count_by_rack
 };
 
-// Every rack is spread evenly round the ring. Owners use the nodes that follow them, so each node
-// sends to about ten and receives from about ten.
-std::vector<Index> ring_of(const Census& census) {
-  std::vector<Index> ring(census.size());
-  std::iota(ring.begin(), ring.end(), 0);
-  std::sort(ring.begin(), ring.end(),
-            [&](Index a, Index b) { return census.name(a) < census.name(b); });
+// Racks or machines with neighbouring names often share a switch or a power feed. So a cluster that
+// is larger than one shard's holders is shuffled, by the checksums of the names.
+std::vector<Index> in_order(const Census& census) {
+  std::vector<std::uint64_t> lots(census.size());
+  if (census.size() >= kNodesForWideCode)
+    for (Index node = 0; node < census.size(); ++node)
+      lots[node] = checksum(bytes_of(census.rack_label(node)));
+  std::vector<Index> nodes(census.size());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  std::ranges::sort(nodes, {}, [&](Index node) { return std::tie(lots[node], census.name(node)); });
+  return nodes;
+}
 
+// Every rack is spread evenly round the ring. Owners use the nodes that follow them, so each node
+// receives about as many fragments as it sends.
+std::vector<Index> ring_of(const Census& census) {
+  std::vector<Index> ring = in_order(census);
   std::map<Index, Index> racks_of_size;
   std::vector<Index> turn(census.racks(), kAbsent);  // among the racks of its size
   for (const Index node : ring)
@@ -82,69 +106,90 @@ std::vector<Index> ring_of(const Census& census) {
   return ring;
 }
 
-// Takes one owner's holders from the nodes offered to it.
+// Takes one owner's holders from the nodes that follow it.
 class HolderChoice {
  public:
   // The owner can be absent while its rack is not.
   HolderChoice(const Census& census, Index owner, Index rack)
       : census_(census), owner_(owner), rack_(rack) {
-    const Index rack_size = rack == kAbsent ? 0 : census.rack_size(rack);
-    const Index outside = census.size() - rack_size;
-    const Index mates = owner == kAbsent ? rack_size : rack_size - 1;
-    const Index most = kDataFragments + kParityFragments;
-    if (rack_size > kMostLopsided * outside) {
-      count_ = std::min(most, outside + mates);
-      mates_left_ = mates;
-    } else {
-      count_ = std::min(most, outside + std::min(mates, kParityFragments));
-      mates_left_ = std::max<Index>(count_ - outside, 0);
-    }
+    if (census.size() >= kNodesForWideCode) count_for(kWideCode);
+    if (!is_wide()) count_for(kNarrowCode);
   }
 
-  Index count() const { return count_; }
   Index data_fragments() const {
-    return count_ == 0 ? 0 : std::max<Index>(count_ - kParityFragments, 1);
+    if (is_wide()) return kWideCode.data;
+    return count_ == 0 ? 0 : std::max<Index>(count_ - kNarrowCode.parity, 1);
   }
 
-  bool take(Index node) {
-    if (node == kAbsent || node == owner_ || std::count(taken_.begin(), taken_.end(), node) > 0)
-      return false;
-    if (census_.rack_of(node) == rack_ && mates_left_-- <= 0) return false;
-    taken_.push_back(node);
-    return true;
-  }
-
-  // Gives each empty place the next suitable node of `ring`, from `start`.
-  void fill(std::vector<NodeName>& holders, std::span<const Index> ring, Index start) {
-    for (NodeName& holder : holders)
-      while (holder.empty())
-        if (const Index node = ring[start++ % std::ssize(ring)]; take(node))
-          holder = census_.name(node);
+  std::vector<Index> holders(std::span<const Index> ring, Index start) const {
+    const Index wanted = count_ + (is_wide() ? kSpareCandidates : 0);
+    std::vector<Index> nodes;
+    nodes.reserve(wanted);
+    for (Index turn = 0, mates = 0; turn < std::ssize(ring) && std::ssize(nodes) < wanted; ++turn)
+      if (const Index node = ring[(start + turn) % std::ssize(ring)];
+          node != owner_ && (census_.rack_of(node) != rack_ || mates++ < mates_))
+        nodes.push_back(node);
+    while (std::ssize(nodes) > count_) nodes.erase(nodes.begin() + last_of_fullest_rack(nodes));
+    return nodes;
   }
 
  private:
+  bool is_wide() const { return count_ == kWideCode.fragments(); }
+
+  void count_for(Code code) {
+    const Index rack_size = rack_ == kAbsent ? 0 : census_.rack_size(rack_);
+    const Index outside = census_.size() - rack_size;
+    const Index mates = owner_ == kAbsent ? rack_size : rack_size - 1;
+    if (rack_size > kMostLopsided * outside) {
+      count_ = std::min(code.fragments(), outside + mates);
+      mates_ = mates;
+    } else {
+      count_ = std::min(code.fragments(), outside + std::min(mates, code.parity));
+      mates_ = std::max<Index>(count_ - outside, 0);
+    }
+  }
+
+  Index last_of_fullest_rack(std::span<const Index> nodes) const {
+    Index last = 0;
+    Index most = 0;
+    census_.count_by_rack(nodes, [&](Index place, Index so_far) {
+      if (so_far >= most) std::tie(last, most) = std::pair(place, so_far);
+    });
+    return last;
+  }
+
   const Census& census_;
   Index owner_;
   Index rack_;
   Index count_ = 0;
-  Index mates_left_ = 0;
-  std::vector<Index> taken_;
+  Index mates_ = 0;  // the most holders that may share the owner's rack
 };
 
-Protection protection_on(const Census& census, const Placement& placement) {
-  const Index owner = census.find(placement.owner);
-  const Index needed = std::max<Index>(placement.data_fragments, 1);
-  std::vector<Index> racks;  // of the holders that are up
-  for (const NodeName& name : placement.holders)
-    if (const Index holder = census.find(name); holder != kAbsent)
-      racks.push_back(census.rack_of(holder));
+// The fewest racks whose loss takes more than `spare` of the nodes.
+Index racks_to_lose(const Census& census, std::span<const Index> nodes, Index spare) {
+  std::vector<Index> with_at_least(nodes.size() + 1);  // racks, by their count of these nodes
+  census.count_by_rack(nodes, [&](Index /*place*/, Index so_far) { ++with_at_least[so_far]; });
+  Index racks = 0;
+  for (Index size = std::ssize(nodes); size > 0; --size)
+    for (; spare >= 0 && racks < with_at_least[size]; ++racks) spare -= size;
+  return racks;
+}
 
-  const auto survives = [&](Index rack) {
-    return std::ssize(racks) - std::count(racks.begin(), racks.end(), rack) >= needed;
-  };
-  const Index spare = std::max<Index>(std::ssize(racks) - needed, -1);
-  if (owner != kAbsent) return {spare + 1, survives(census.rack_of(owner))};
-  return {spare, spare >= 0 && std::all_of(racks.begin(), racks.end(), survives)};
+Survival protection_on(const Census& census, const Placement& placement) {
+  const Index owner = census.find(placement.owner);
+  const Index owners = owner == kAbsent ? 0 : 1;
+  const Index needed = std::max<Index>(placement.data_fragments, 1);
+  std::vector<Index> holders;  // that are up
+  holders.reserve(placement.holders.size());
+  for (const NodeName& name : placement.holders)
+    if (const Index holder = census.find(name); holder != kAbsent) holders.push_back(holder);
+  const Index workers = owners + std::max<Index>(std::ssize(holders) - needed, -1);
+
+  if (owner != kAbsent)
+    std::erase_if(holders,
+                  [&](Index node) { return census.rack_of(node) == census.rack_of(owner); });
+  const Index fatal = owners + racks_to_lose(census, holders, std::ssize(holders) - needed);
+  return {{workers, fatal > 1}, std::max<Index>(fatal - 1, 0)};
 }
 
 }  // namespace
@@ -161,15 +206,20 @@ std::vector<Placement> place_shards(std::span<const NodeName> owners,
   std::vector<Index> place_in_ring(ring.size());
   for (Index place = 0; place < census.size(); ++place) place_in_ring[ring[place]] = place;
 
+  std::vector<Interned<NodeName>> names(nodes.size());  // of those that have been chosen
+  std::vector<Interned<NodeName>> holders;
   std::vector<Placement> placements;
   for (const NodeName& name : owners) {
     const Index owner = census.find(name);
     const Index rack = owner == kAbsent ? rack_of_other(name) : census.rack_of(owner);
-    HolderChoice choice(census, owner, rack);
-    Placement placement{name, choice.data_fragments(), std::vector<NodeName>(choice.count())};
-    choice.fill(placement.holders, ring,
-                owner == kAbsent ? std::ssize(placements) : place_in_ring[owner]);
-    placements.push_back(std::move(placement));
+    const HolderChoice choice(census, owner, rack);
+    holders.clear();
+    for (const Index node :
+         choice.holders(ring, owner == kAbsent ? std::ssize(placements) : place_in_ring[owner])) {
+      if (names[node].get().empty()) names[node] = Interned<NodeName>(census.name(node));
+      holders.push_back(names[node]);
+    }
+    placements.push_back({name, choice.data_fragments(), NodeNames::of_kept(holders)});
   }
   return placements;
 }
@@ -178,6 +228,10 @@ bool is_readable(const Placement& placement, const std::function<bool(const Node
   return is_up(placement.owner) ||
          std::count_if(placement.holders.begin(), placement.holders.end(), std::cref(is_up)) >=
              std::max<Index>(placement.data_fragments, 1);
+}
+
+Index depth_of(const Placement& placement) {
+  return std::ssize(placement.holders) + 1 - std::max<Index>(placement.data_fragments, 1);
 }
 
 double storage_factor(const Placement& placement) {
@@ -202,24 +256,27 @@ Protection weakest(const Protection& a, const Protection& b) {
   return {std::min(a.workers, b.workers), a.rack && b.rack};
 }
 
-std::vector<std::optional<Protection>> protection_if_whole(std::span<const ShardRecord> shards,
-                                                           std::span<const StorageNode> nodes) {
+Survival weakest(const Survival& a, const Survival& b) {
+  return {weakest(a, static_cast<const Protection&>(b)), std::min(a.racks, b.racks)};
+}
+
+std::vector<std::optional<Survival>> protection_if_whole(std::span<const ShardRecord> shards,
+                                                         std::span<const StorageNode> nodes) {
   const Census census(nodes);
-  const auto is_present = [&](const NodeName& name) { return census.find(name) != kAbsent; };
-  std::vector<std::optional<Protection>> each;
+  std::vector<std::optional<Survival>> each;
+  each.reserve(shards.size());
   for (const ShardRecord& shard : shards) {
-    const bool is_whole = is_present(shard.placement.owner) &&
-                          std::ranges::all_of(shard.placement.holders, is_present);
-    each.push_back(is_whole ? std::optional(protection_on(census, shard.placement)) : std::nullopt);
+    const Survival survival = protection_on(census, shard.placement);
+    each.push_back(survival.workers == depth_of(shard.placement) ? std::optional(survival)
+                                                                 : std::nullopt);
   }
   return each;
 }
 
-Protection protection_of(std::span<const Placement> placements,
-                         std::span<const StorageNode> nodes) {
+Survival protection_of(std::span<const Placement> placements, std::span<const StorageNode> nodes) {
   if (placements.empty()) return {};
   const Census census(nodes);
-  Protection least{census.size(), true};
+  Survival least{{census.size(), true}, census.size()};
   for (const Placement& placement : placements)
     least = weakest(least, protection_on(census, placement));
   return least;

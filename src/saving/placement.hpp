@@ -11,8 +11,19 @@
 
 namespace millrace::inline saving {
 
-inline constexpr Index kDataFragments = 8;  // where there are nodes enough
-inline constexpr Index kParityFragments = 2;
+// How many Reed-Solomon fragments of each kind a shard has.
+struct Code {
+  Index data = 0;
+  Index parity = 0;
+  constexpr Index fragments() const { return data + parity; }
+};
+inline constexpr Code kWideCode{15, 5};
+inline constexpr Index kNodesForWideCode = 24;
+inline constexpr Code kNarrowCode{8, 2};  // or fewer data fragments, where there are few nodes
+
+constexpr Code code_with(Index data_fragments) {
+  return {data_fragments, (data_fragments > kNarrowCode.data ? kWideCode : kNarrowCode).parity};
+}
 
 struct StorageNode {
   NodeName name;
@@ -20,13 +31,16 @@ struct StorageNode {
 };
 
 // One placement for each owner, with holders spread evenly over `nodes` and outside the owner's
-// rack: 8 + 2 fragments, or the most protection that so few nodes allow. An owner that is not among
-// `nodes`, as when its disk is full, has its rack looked up in `others`.
+// rack: the wide code, or the most protection that the narrow one allows. An owner that is not
+// among `nodes`, as when its disk is full, has its rack looked up in `others`.
 std::vector<Placement> place_shards(std::span<const NodeName> owners,
                                     std::span<const StorageNode> nodes,
                                     std::span<const StorageNode> others = {});
 
 bool is_readable(const Placement& placement, const std::function<bool(const NodeName&)>& is_up);
+
+// The workers that can be lost while every place has a sound copy.
+Index depth_of(const Placement& placement);
 
 // The bytes that all copies of a shard take, the owner's included, for each byte of the shard.
 double storage_factor(const Placement& placement);
@@ -39,15 +53,29 @@ struct Protection {
   // says that going from b to a gives something up.
   std::partial_ordering operator<=>(const Protection& other) const;
 };
+// That of the narrow code. A wide code is kept whole, but only for this much is a save dropped, a
+// fallback kept, a drain held up or a shard coded anew.
+inline constexpr Protection kFullProtection{kNarrowCode.parity + 1, true};
 // What both survive.
 Protection weakest(const Protection& a, const Protection& b);
 // The better of each part.
 Protection strongest(const Protection& a, const Protection& b);
+// What must not be given up of it.
+inline Protection up_to_full(const Protection& protection) {
+  return weakest(protection, kFullProtection);
+}
 MILLRACE_HAS_JSON(Protection);
+
+// Protection as users are shown it. No decision or comparison reads the count of racks.
+struct Survival : Protection {
+  Index racks = 0;  // any this many can be lost
+};
+Survival weakest(const Survival& a, const Survival& b);
+
 // Of each shard. Nothing for one that has a place without one of `nodes`.
-std::vector<std::optional<Protection>> protection_if_whole(std::span<const ShardRecord> shards,
-                                                           std::span<const StorageNode> nodes);
+std::vector<std::optional<Survival>> protection_if_whole(std::span<const ShardRecord> shards,
+                                                         std::span<const StorageNode> nodes);
 // The least over all the shards, counting only copies on `nodes`.
-Protection protection_of(std::span<const Placement> placements, std::span<const StorageNode> nodes);
+Survival protection_of(std::span<const Placement> placements, std::span<const StorageNode> nodes);
 
 }  // namespace millrace::inline saving

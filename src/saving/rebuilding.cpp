@@ -1,6 +1,7 @@
 #include "saving/rebuilding.hpp"
 
 #include <algorithm>
+#include <random>
 #include <set>
 
 namespace millrace::inline saving {
@@ -9,12 +10,14 @@ namespace {
 // Nodes that are weighed as a shard's new owner.
 constexpr std::size_t kMostNewOwners = 6;
 constexpr Index kMostNewOwnersInARack = 2;
+// Nodes that are weighed for each empty place of a wide code.
+constexpr Index kMostNewHolders = 256;
 
-bool has(const std::vector<NodeName>& names, const NodeName& name) {
+bool has(const auto& names, const NodeName& name) {
   return std::ranges::find(names, name) != names.end();
 }
 
-Index count_named(const std::vector<NodeName>& names) {
+Index count_named(const NodeNames& names) {
   return std::ssize(names) - std::ranges::count(names, NodeName());
 }
 
@@ -38,12 +41,12 @@ CopyKind kind_of_holder(Index data_fragments, Index place) {
 }
 
 Placement empty_placement(const NodeName& owner, Index data_fragments) {
-  return {owner, data_fragments, std::vector<NodeName>(data_fragments + kParityFragments)};
+  return {owner, data_fragments, std::vector<NodeName>(code_with(data_fragments).fragments())};
 }
 
 // Whole copies have no order, so their empty places mean nothing.
 Placement trimmed(Placement placement) {
-  if (placement.data_fragments == 1) std::erase(placement.holders, NodeName());
+  if (placement.data_fragments == 1) placement.holders = nodes_of({.holders = placement.holders});
   if (placement.holders.empty()) placement.data_fragments = 0;
   return placement;
 }
@@ -55,11 +58,9 @@ void enter(Placement& placement, const NodeName& node, CopyKind kind) {
     placement.owner = node;
     return;
   }
-  for (Index place = 0; NodeName & holder : placement.holders) {
-    if (kind_of_holder(placement.data_fragments, place++) != kind || !holder.empty()) continue;
-    holder = node;
-    return;
-  }
+  for (Index place = 0; place < std::ssize(placement.holders); ++place)
+    if (kind_of_holder(placement.data_fragments, place) == kind && placement.holders[place].empty())
+      return placement.holders.set(place, node);
 }
 
 using Copies = std::span<const std::pair<NodeName, CopyKind>>;
@@ -71,11 +72,12 @@ bool vacate(Placement& placement, CopyKind kind, Copies copies, std::set<CopyKin
       kind.fragment < 0 || kind.fragment >= std::ssize(placement.holders) ||
       !tried.insert(kind).second)
     return false;
-  NodeName& holder = placement.holders[kind.fragment];
+  const NodeName holder = placement.holders[kind.fragment];
   if (holder.empty()) return true;
   for (const auto& [node, other] : copies) {
     if (node != holder || !vacate(placement, other, copies, tried)) continue;
-    std::swap(holder, placement.holders[other.fragment]);
+    placement.holders.set(other.fragment, holder);
+    placement.holders.set(kind.fragment, "");
     return true;
   }
   return false;
@@ -98,7 +100,7 @@ class Planner {
     const std::vector<NodeName> owners = possible_owners();
     std::vector<Index> shapes;
     if (!named_.holders.empty()) shapes.push_back(named_.data_fragments);
-    for (Index k = kDataFragments; k >= 1; --k)
+    for (Index k = kNarrowCode.data; k >= 1; --k)
       if (k != named_.data_fragments) shapes.push_back(k);
     for (const std::vector<NodeName>& dropped : ways_to_leave())
       for (const Index k : shapes)
@@ -108,7 +110,8 @@ class Planner {
   }
 
  private:
-  using Merit = std::tuple<Index, bool, Index>;
+  // Full protection comes before leaving a site, and that before what a wide code adds.
+  using Merit = std::tuple<Index, bool, Index, Index>;
 
   std::vector<NodeName> leaving_in(const Placement& placement) const {
     return nodes_of(only_where(
@@ -117,10 +120,11 @@ class Planner {
 
   Merit merit_of(const Protection& protection, const Placement& placement) const {
     const Protection wanted = weakest(protection, goal_);
-    return {wanted.workers, wanted.rack, -std::ssize(leaving_in(placement))};
+    return {up_to_full(wanted).workers, wanted.rack, -std::ssize(leaving_in(placement)),
+            wanted.workers};
   }
 
-  bool is_perfect() const { return best_merit_ == Merit{goal_.workers, goal_.rack, 0}; }
+  bool is_perfect() const { return best_merit_ == merit_of(goal_, {}); }
 
   void weigh(const Placement& placement) {
     // A new shape is of no use with empty places, since a narrower one would do better.
@@ -128,7 +132,8 @@ class Planner {
     if (k > 1 && k != named_.data_fragments && has(placement.holders, "")) return;
     const Protection protection = protection_at(placement, means_.sites);
     const Merit merit = merit_of(protection, placement);
-    if (protection.workers < 0 || !(protection >= present_) || merit <= best_merit_) return;
+    if (protection.workers < 0 || !(protection >= up_to_full(present_)) || merit <= best_merit_)
+      return;
     best_merit_ = merit;
     best_ = trimmed(placement);
   }
@@ -180,11 +185,32 @@ class Planner {
     return owners;
   }
 
+  // Fills empty places from the racks that have the fewest fragments. Targets are drawn by lot,
+  // since those that follow each other mostly share a rack.
+  void spread(NodeNames& holders, const std::function<bool(const NodeName&)>& suits) const {
+    std::map<std::string_view, Index> in_rack;
+    for (const NodeName& node : holders)
+      if (!node.empty()) ++in_rack[rack_of(means_.sites, node)];
+    std::mt19937_64 lots(start_);
+    for (std::size_t place = 0; place < holders.size() && !means_.targets.empty(); ++place) {
+      if (!holders[place].empty()) continue;
+      Index fewest = std::ssize(holders);
+      for (Index draw = 0; draw < kMostNewHolders && fewest > 0; ++draw) {
+        const NodeName& node = target(lots());
+        const Index mates = in_rack[rack_of(means_.sites, node)];
+        if (mates >= fewest || !suits(node)) continue;
+        fewest = mates;
+        holders.set(place, node);
+      }
+      if (!holders[place].empty()) ++in_rack[rack_of(means_.sites, holders[place])];
+    }
+  }
+
   Placement build(const NodeName& owner, Index k, const std::vector<NodeName>& dropped) const {
     Placement placement = empty_placement(owner, k);
-    std::vector<NodeName>& holders = placement.holders;
+    NodeNames& holders = placement.holders;
     const auto lacks_holders = [&] {
-      return count_named(holders) < (k == 1 ? goal_.workers : std::ssize(holders));
+      return count_named(holders) < (k == 1 ? up_to_full(goal_).workers : std::ssize(holders));
     };
     const auto can_take = [&](const NodeName& node) {
       return !copy_on(placement, node) && means_.can_send(owner, node);
@@ -202,13 +228,16 @@ class Planner {
     for (const NodeName& node : nodes_of(named_))
       if (lacks_holders() && is_target(node) && can_take(node))
         enter(placement, node, *copy_on(named_, node));
+    if (k > kNarrowCode.data)
+      spread(holders, [&](const NodeName& node) { return is_outside(node) && can_take(node); });
     for (const bool only_outside : {true, false}) {
       for (std::size_t turn = 0; turn < means_.targets.size(); ++turn) {
         if (!lacks_holders() && !(only_outside && lacks_rack())) break;
         const NodeName& node = target(turn);
         if ((only_outside && !is_outside(node)) || !can_take(node)) continue;
-        *(has(holders, "") ? std::ranges::find(holders, NodeName())
-                           : std::ranges::find_if_not(holders, is_outside)) = node;
+        const auto place = has(holders, "") ? std::ranges::find(holders, NodeName())
+                                            : std::ranges::find_if_not(holders, is_outside);
+        holders.set(place - holders.begin(), node);
       }
     }
     return placement;
@@ -245,7 +274,8 @@ std::vector<NodeName> nodes_of(const Placement& placement) {
 Placement only_where(Placement placement, const std::function<bool(const NodeName&)>& keeps) {
   const auto is_left_out = [&](const NodeName& node) { return !node.empty() && !keeps(node); };
   if (is_left_out(placement.owner)) placement.owner.clear();
-  std::ranges::replace_if(placement.holders, is_left_out, NodeName());
+  for (std::size_t place = 0; place < placement.holders.size(); ++place)
+    if (is_left_out(placement.holders[place])) placement.holders.set(place, "");
   return placement;
 }
 
@@ -266,7 +296,10 @@ Placement assemble(Copies copies, const Sites& sites) {
   std::stable_partition(ordered.begin(), ordered.end(),
                         [](const auto& copy) { return copy.second == CopyKind{}; });
   Placement best;
-  for (Index k = kDataFragments; k >= 1; --k) {
+  std::set<Index, std::greater<>> shapes{1};
+  for (const auto& [node, kind] : copies)
+    shapes.insert(std::clamp<Index>(kind.data_fragments, 1, kWideCode.data));
+  for (const Index k : shapes) {
     Placement placement = empty_placement("", k);
     for (const bool only_outside : {true, false})
       for (const bool may_displace : {false, true})
@@ -290,7 +323,8 @@ Placement settle(const Placement& before, const Placement& planned,
   });
   const bool is_complete = after == planned;
   after.data_fragments = data_fragments_of(planned);
-  after.holders.resize(after.data_fragments + kParityFragments);
+  while (std::ssize(after.holders) < code_with(after.data_fragments).fragments())
+    after.holders.push_back("");
   for (const bool leaves : {true, false})
     for (const NodeName& node : nodes_of(before))
       if (is_leaving(sites, node) == leaves && !(leaves && is_complete))

@@ -41,9 +41,9 @@ Placement only_where(Placement placement, const std::function<bool(const NodeNam
 
 Protection protection_at(const Placement& placement, const Sites& sites);
 
-// The best placement that can be made of sound copies and new ones. It gives up no protection, and
-// either gains some or has fewer copies on sites that are leaving; or else there is none. The
-// code's shape changes only if that is better. `salt` spreads different shards' choices.
+// The best placement that can be made of sound copies and new ones. It gives up none of full
+// protection, and either gains some or has fewer copies on sites that are leaving; or else there is
+// none. The code's shape changes only if that is better. `salt` spreads different shards' choices.
 std::optional<Placement> plan_rebuilding(const Holdings& holdings, const Means& means, Index salt);
 
 // The best placement that can be made of copies that exist. The earlier ones are preferred.

@@ -97,8 +97,10 @@ BitSum<float> sum_of_words(ByteView bytes) {
 
 ShardRecord describe(Rank rank, std::span<const NamedArray> arrays) {
   ShardRecord record{rank};
+  std::vector<Piece> pieces;
   for (const NamedArray& array : arrays)
-    record.bytes += record.pieces.emplace_back(Piece::of(array)).bytes();
+    record.bytes += pieces.emplace_back(Piece::of(array)).bytes();
+  record.pieces = pieces;
   validate(record);
   return record;
 }

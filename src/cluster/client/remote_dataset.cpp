@@ -9,6 +9,7 @@
 #include "files/slabs.hpp"
 #include "grid/split_array.hpp"
 #include "saving/dataset_reader.hpp"
+#include "saving/rebuilding.hpp"
 #include "saving/rights.hpp"
 
 namespace millrace::inline client {
@@ -135,9 +136,8 @@ class Access {
   void open(Index shard) {
     const Placement& placement = shards_[shard].placement;
     Directory own;
-    for (const auto& nodes : {std::vector{placement.owner}, placement.holders})
-      for (const NodeName& node : nodes)
-        if (const auto found = directory_.find(node); found != directory_.end()) own.insert(*found);
+    for (const NodeName& node : nodes_of(placement))
+      if (const auto found = directory_.find(node); found != directory_.end()) own.insert(*found);
     slots_[shard].reader = DatasetReader::with_right({id_, {}, {shards_[shard]}}, own, right_);
     slots_[shard].is_open = true;
 

@@ -155,6 +155,10 @@ class Reader {
         (*this)(key);
         (*this)(value.try_emplace(value.end(), std::move(key))->second);
       }
+    } else if constexpr (requires { value.to_vector(); }) {
+      decltype(value.to_vector()) entries;
+      (*this)(entries);
+      value = entries;
     } else if constexpr (std::ranges::range<T>) {
       const std::uint64_t count = number();
       value.clear();

@@ -111,7 +111,8 @@ TEST(Recovery, ASaveThatCannotBeMadeWholePausesUntilItsMachinesReturn) {
   run.world.run_until(run.job, "paused", 10);
   const ShardRecord shard = run.world.store.manifests.rbegin()->second.shards[0];
   const Json saved = run.status()["saved_step"];
-  std::vector<NodeName> lost(shard.placement.holders.begin(), shard.placement.holders.begin() + 3);
+  std::vector<NodeName> lost = shard.placement.holders.to_vector();
+  lost.resize(3);
   lost.push_back(shard.placement.owner);
   for (const NodeName& name : lost) run.world.crash(run.world.machines.all.at(name));
   run.world.ask("resume", run.job);

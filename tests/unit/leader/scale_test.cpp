@@ -104,6 +104,17 @@ TEST(Scale, NorOneOfNearlyFourThousand) {
   EXPECT_LT(run.seconds_to_recover(true), 22.5);
 }
 
+TEST(Scale, FourThousandShardsAreSoonCheckedAfterAPowerCut) {
+  LargeJob run(64, 60, 4);
+  World& world = run.world;
+  world.ask("pause", run.job);
+  world.run_until(run.job, "paused", 120);
+  for (auto& [name, machine] : world.machines.all) world.machines.start(machine);
+  const auto survived = [&] { return world.status(run.job)["protection"]["workers"].get<Index>(); };
+  world.run_until([&] { return survived() < 6; }, 30);
+  EXPECT_LT(world.run_until([&] { return survived() == 6; }, 120), 30);
+}
+
 // Once each worker had an assignment of its own, and the last were blamed before theirs had left.
 TEST(Scale, ASlowLeaderIsOnlySlow) {
   LargeJob run(32, 30, 2.5, 1536);

@@ -15,8 +15,8 @@ namespace {
 
 class Schedule {
  public:
-  explicit Schedule(std::uint64_t seed)
-      : world_(4 + static_cast<Index>(seed % 4), seed, seed % 5 == 0 ? 3 : 0) {
+  explicit Schedule(std::uint64_t seed, Index fewest_workers = 4)
+      : world_(fewest_workers + static_cast<Index>(seed % 4), seed, seed % 5 == 0 ? 3 : 0) {
     world_.tick_seconds = 0.5;
     world_.machines.seconds_per_cell *= 4;
     world_.longest_commit_seconds = world_.uniform(0, 1.2);
@@ -452,6 +452,11 @@ class Schedule {
   bool favours_lasting_faults_ = false;
 };
 
+// A few faults take it back and forth between the two codes.
+struct WideSchedule : Schedule {
+  explicit WideSchedule(std::uint64_t seed) : Schedule(seed, kNodesForWideCode) {}
+};
+
 class Schedules : public testing::TestWithParam<Index> {
  protected:
   static Index play(Index rarity, const std::function<void(Schedule&)>& use) {
@@ -488,6 +493,17 @@ TEST_P(Schedules, ClaimNoMoreProtectionThanTheDisksGive) {
 TEST_P(Schedules, GoOnOrSayWhyNotThroughLastingFaults) {
   play(10, [](Schedule& schedule) {
     schedule.favour_lasting_faults();
+    schedule.run();
+  });
+}
+
+TEST_P(Schedules, KeepThePromisesWithTheWideCode) {
+  Index turn = 0;
+  model::play<WideSchedule>(GetParam(), 100, [&](Schedule& schedule) {
+    constexpr std::array kFavours{&Schedule::favour_uploads, &Schedule::favour_takeovers,
+                                  &Schedule::favour_lasting_faults};
+    (schedule.*kFavours[turn++ % kFavours.size()])();
+    schedule.report_vanished_files();
     schedule.run();
   });
 }

@@ -41,7 +41,7 @@ TEST(Placement, AnOwnerThatTakesNoFragmentsStillSurvivesTheLossOfItsRack) {
     for (Index i = 0; i < count; ++i)
       all.push_back({fmt::format("n{}", i), fmt::format("rack {}", i % 3)});
     const auto placements = place_shards({&all[0].name, 1}, std::span(all).subspan(1), all);
-    EXPECT_EQ(protection_of(placements, all), (Protection{3, true})) << count;
+    EXPECT_EQ(protection_of(placements, all), (Protection{count > 24 ? 6 : 3, true})) << count;
   }
 }
 
@@ -67,7 +67,7 @@ TEST(Placement, ProtectionAgreesWithTryingEveryLoss) {
     std::vector<NodeName> names = names_of(nodes);
     std::shuffle(names.begin(), names.end(), random);
     names.resize(1 + random() % names.size());
-    Placement placement{names.front(), 0, {names.begin() + 1, names.end()}};
+    Placement placement{names.front(), 0, std::vector(names.begin() + 1, names.end())};
     if (names.size() > 1) placement.data_fragments = 1 + random() % placement.holders.size();
     lose_some(nodes, random);
     ASSERT_EQ(protection_of({&placement, 1}, nodes), brute_force(placement, nodes)) << trial;
@@ -81,7 +81,7 @@ TEST(Placement, NoNumberOfWorkersMakesUpForARack) {
   EXPECT_EQ(weakest(many, spread), (Protection{1, false}));
 }
 
-TEST(Placement, FourThousandNodesShareTheLoadAndEachHasAboutTwentyPeers) {
+TEST(Placement, FourThousandNodesShareTheLoadAndEachHasAboutFortyPeers) {
   std::vector<Index> mixed(1000, 1);
   mixed.insert(mixed.end(), 50, 20);
   mixed.insert(mixed.end(), 50, 40);
@@ -90,18 +90,18 @@ TEST(Placement, FourThousandNodesShareTheLoadAndEachHasAboutTwentyPeers) {
     const auto nodes = nodes_in_racks(racks);
     std::map<NodeName, Index> held;
     for (const Placement& placement : place_shards(names_of(nodes), nodes)) {
-      ASSERT_EQ(placement.holders.size(), 10);
+      ASSERT_EQ(placement.holders.size(), 20);
       for (const NodeName& holder : placement.holders) ++held[holder];
     }
-    for (const auto& [node, fragments] : held) ASSERT_LE(fragments, 11) << node;
+    for (const auto& [node, fragments] : held) ASSERT_LE(fragments, 22) << node;
   }
 }
 
 TEST(Placement, OneNodeIsNotMadeToHoldAWholeLargeRack) {
   const auto nodes = nodes_in_racks({100, 1});
   const auto placements = place_shards(names_of(nodes), nodes);
-  EXPECT_EQ(protection_of(placements, nodes), (Protection{3, false}));
-  for (const Placement& placement : placements) EXPECT_EQ(placement.data_fragments, 8);
+  EXPECT_EQ(protection_of(placements, nodes), (Protection{6, false}));
+  for (const Placement& placement : placements) EXPECT_EQ(placement.data_fragments, 15);
 }
 
 TEST(Placement, AnOwnerNeedNotBeAmongTheNodes) {

@@ -62,18 +62,41 @@ TEST(Rebuilding, BesideFullAndLeavingNodesItGivesNothingUpAndEnds) {
 }
 
 TEST(Rebuilding, MovesOnlyTheLostCopy) {
-  const auto all = nodes_in_racks(std::vector<Index>(8, 5));
-  const Placement before = place_shards(names_of(all), all).front();
-  std::set<NodeName> chosen;
-  for (Index salt = 0; salt < 100; ++salt) {
-    auto nodes = all;
-    const NodeName lost = salt % 2 == 0 ? before.holders[4] : before.owner;
-    std::erase_if(nodes, [&](const StorageNode& node) { return node.name == lost; });
-    Placement after = rebuilt_on(before, nodes, salt).value();
-    chosen.insert(std::exchange(salt % 2 == 0 ? after.holders[4] : after.owner, lost));
-    ASSERT_EQ(after, before);
+  for (const Index racks : {11, 40}) {
+    const auto all = nodes_in_racks(std::vector<Index>(racks, 2));
+    const Placement before = place_shards(names_of(all), all).front();
+    std::set<NodeName> chosen;
+    for (Index salt = 0; salt < 100; ++salt) {
+      auto nodes = all;
+      const NodeName lost = salt % 2 == 0 ? before.holders[4] : before.owner;
+      std::erase_if(nodes, [&](const StorageNode& node) { return node.name == lost; });
+      const Placement after = rebuilt_on(before, nodes, salt).value();
+      const NodeName taken = salt % 2 == 0 ? after.holders[4] : after.owner;
+      chosen.insert(taken);
+      ASSERT_EQ(only_where(after, [&](const NodeName& node) { return node != taken; }),
+                only_where(before, [&](const NodeName& node) { return node != lost; }));
+    }
+    EXPECT_GT(chosen.size(), 10);
   }
-  EXPECT_GT(chosen.size(), 10);
+}
+
+TEST(Rebuilding, AWideCodeGetsBackItsWorkersAndItsRacks) {
+  std::mt19937 random(6);
+  for (const auto& [racks, survived] : {std::pair(5, 2), {11, 3}, {40, 6}}) {
+    auto nodes = nodes_in_racks(std::vector<Index>(racks, 2000 / racks));
+    Placement placement = place_shards(names_of(nodes), nodes).front();
+    for (Index round = 0; round < 60; ++round) {
+      std::vector<NodeName> lost = nodes_of(placement);
+      std::ranges::shuffle(lost, random);
+      lost.resize(1 + round % 6);
+      std::erase_if(nodes, [&](auto& node) { return std::ranges::count(lost, node.name) > 0; });
+      placement = rebuilt_on(placement, nodes, round).value();
+      const Survival after = protection_of({&placement, 1}, nodes);
+      ASSERT_EQ(after.workers, 6);
+      ASSERT_GE(after.racks, survived) << racks << " " << round;
+      ASSERT_EQ(rebuilt_on(placement, nodes, round), std::nullopt);
+    }
+  }
 }
 
 TEST(Rebuilding, AShardSavedOnOneNodeGainsProtectionWhenOthersJoin) {
@@ -100,9 +123,9 @@ TEST(Rebuilding, CopiesOfSeveralPlacementsAreAssembledIntoOne) {
 
 TEST(Rebuilding, NoSpareFragmentsHideAPlacementThatIsWhole) {
   std::mt19937 random(5);
-  const auto nodes = nodes_in_racks(std::vector<Index>(12, 1));
+  const auto nodes = nodes_in_racks(std::vector<Index>(20, 1));
   for (int trial = 0; trial < 2000; ++trial) {
-    const Index k = 2 + trial % (kDataFragments - 1), places = k + kParityFragments;
+    const Index k = 2 + trial % (kWideCode.data - 1), places = code_with(k).fragments();
     const Index holders = k + trial % 3;
     std::vector<std::pair<NodeName, CopyKind>> copies;
     for (Index n = 0; n < holders; ++n) {

@@ -62,7 +62,12 @@ inline std::optional<Placement> rebuilt_on(const Placement& placement,
   const auto is_there = [&](const NodeName& name) { return sites.contains(name); };
   const auto always = [](const auto&...) { return true; };
   return plan_rebuilding({placement, only_where(placement, is_there)},
-                         {sites, targets, always, always, {3, best_possible(nodes).rack}}, salt);
+                         {sites,
+                          targets,
+                          always,
+                          always,
+                          {std::max<Index>(3, depth_of(placement)), best_possible(nodes).rack}},
+                         salt);
 }
 
 }  // namespace millrace

@@ -80,7 +80,8 @@ TEST(Verdicts, AnyWorkerCanCheckAShardAndThatWritesNothing) {
   ShardRecord record = cluster.save(kSave, {kBlock}).shards.front();
   cluster.start({"bystander"});
   std::filesystem::remove_all(cluster.folder("node00") / kSave.text());
-  std::ranges::replace(record.placement.holders, "node04", "");
+  NodeNames& holders = record.placement.holders;
+  holders.set(std::ranges::find(holders, "node04") - holders.begin(), "");
   std::promise<ProtectResult> promise;
   cluster.keeper("bystander")
       .protect({kSave, record, record.placement, cluster.directory, true},
@@ -239,7 +240,7 @@ TEST(Verdicts, AKeeperListsTheCopiesThatHaveTheirNames) {
   Keeper& keeper = cluster.keeper("node00");
   keeper.list({kSave});
   ASSERT_TRUE(eventually([&] { return !keeper.listings().empty(); }));
-  const std::vector<NodeName>& holders = record.placement.holders;
+  const NodeNames& holders = record.placement.holders;
   const CopyKind fragment{2, std::ranges::find(holders, "node00") - holders.begin()};
   EXPECT_THAT(keeper.listings()[0].copies,
               UnorderedElementsAre(Pair(Rank(0), CopyKind{}), Pair(Rank(1), fragment)));

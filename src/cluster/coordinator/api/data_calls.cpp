@@ -34,7 +34,7 @@ void require_stored(const Manifest& manifest, const std::string& array, const Bo
 std::optional<bool> wants_float_fluctuation(const Json& body, const Manifest& manifest,
                                             const std::string& array) {
   if (!body.contains("fluctuation")) return std::nullopt;
-  const auto& pieces = manifest.shards.front().pieces;
+  const auto& pieces = manifest.shards.front().pieces.kept();
   const bool is_float = std::ranges::find(pieces, array, &Piece::array)->form.is_float;
   if (const char* stored = is_float ? "float32" : "float64"; body["fluctuation"] != stored)
     fail<BadInput>("the fluctuation of {} is stored as \"{}\"", array, stored);

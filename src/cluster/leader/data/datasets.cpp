@@ -148,7 +148,7 @@ void adopt(Cluster& cluster, DatasetRecord record) {
   dataset.next.first_term = first_term;
   dataset.written_at = kLongAgo;
   on_durable(cluster, dataset, std::make_shared<const DatasetRecord>(dataset.next));
-  for (const auto& [node, ranks] : dataset.nodes)
+  for (const NodeName& node : dataset.nodes.names())
     if (const Worker* const worker = find(cluster.workers, node);
         worker != nullptr && worker->record.restarted > 0 && worker->record.restarted >= checked)
       doubt_copies(cluster, dataset, node);
@@ -169,13 +169,7 @@ void on_durable(Cluster& cluster, Dataset& dataset, std::shared_ptr<const Datase
   });
   dataset.next.copies.on_durable(dataset.moved);
   dataset.protection_if_whole.clear();
-  dataset.nodes.clear();
-  for (const ShardRecord& shard : manifest.shards) {
-    dataset.nodes[shard.placement.owner].push_back(shard.rank);
-    for (const NodeName& holder : shard.placement.holders)
-      dataset.nodes[holder].push_back(shard.rank);
-  }
-  dataset.nodes.erase("");
+  dataset.nodes = ShardIndex(manifest.shards);
 }
 
 void forget(Cluster& cluster, const DatasetId& id) {
@@ -343,9 +337,8 @@ void doubt_copies(const Cluster& cluster, Dataset& dataset, const NodeName& node
   question_copies(dataset, node);
   dataset.inspect_at = cluster.now;
   for (const Rank rank : shards_on(dataset, node)) dataset.next.copies.mark_unchecked(rank, node);
-  if (const std::vector<Rank>* const stored = find(dataset.nodes, node))
-    for (const Rank rank : *stored)
-      if (dataset.moved.contains(rank)) dataset.next.copies.discount_replaced(rank, node);
+  for (const Rank rank : dataset.nodes.shards_on(node))
+    if (dataset.moved.contains(rank)) dataset.next.copies.discount_replaced(rank, node);
 }
 
 void doubt_all_copies(Cluster& cluster, const NodeName& node) {
@@ -370,8 +363,7 @@ std::set<Rank> shards_on(const Dataset& dataset, const NodeName& node) {
     if (has_copy(find_shard(manifest, rank)->placement, node)) ranks.insert(rank);
   };
   if (!dataset.durable) std::ranges::for_each(manifest.shards, consider, &ShardRecord::rank);
-  if (const std::vector<Rank>* const stored = find(dataset.nodes, node))
-    std::ranges::for_each(*stored, consider);
+  std::ranges::for_each(dataset.nodes.shards_on(node), consider);
   std::ranges::for_each(dataset.moved, consider);
   return ranks;
 }

@@ -69,7 +69,7 @@ std::optional<std::string> why_still_draining(const Cluster& cluster, const Work
           "the machines that have the rest, or delete that {0}",
           what, id.job);
     if (worker.is_doomed()) continue;
-    if (dataset.repairs.empty() && !(elsewhere >= *dataset.protection))
+    if (dataset.repairs.empty() && !(elsewhere >= up_to_full(*dataset.protection)))
       return fmt::format(
           "the other workers that have room cannot protect the data of {} {} as well; add a worker "
           "or free a disk, or else stop it and `millrace node remove` it to accept less protection",

@@ -43,7 +43,8 @@ class Scales {
   Protection wanted_of(const SavePoint& fallback) const {
     const Protection once = weakest(fallback.protection.value_or(best_), best_);
     const Dataset* const dataset = dataset_of(cluster_, job_, fallback);
-    return dataset != nullptr ? strongest(once, protection_on(dataset->next, listed_)) : once;
+    if (dataset == nullptr) return once;
+    return strongest(once, up_to_full(protection_on(dataset->next, listed_)));
   }
 
   bool is_needless(const SavePoint& fallback) const {
@@ -67,7 +68,7 @@ class Scales {
  private:
   // Copies on a worker that has restarted count once they are checked.
   bool gives(const Dataset* dataset, const Protection& wanted) const {
-    return dataset != nullptr && dataset->protection.value_or(wanted) >= wanted &&
+    return dataset != nullptr && (!dataset->protection || *dataset->protection >= wanted) &&
            protection_on(dataset->next, up_) >= wanted;
   }
 
@@ -216,7 +217,7 @@ bool would_weaken(const Cluster& cluster, const Job& job) {
     return !worker.record.down || cluster.now - worker.down_at < kBriefWaitSeconds;
   });
   return !(saving::protection_of(job.placements, present) >=
-           protection_of(cluster, job, job.progress().last_save(), present));
+           up_to_full(protection_of(cluster, job, job.progress().last_save(), present)));
 }
 
 void advance_save(Cluster& cluster, Job& job, const DatasetId& save, const Row& row) {

@@ -53,10 +53,8 @@ double room_for_copies(const Cluster& cluster, double bytes) {
 // Where every worker would take a whole copy, an idle one that cannot is passed over, as a full one
 // is. But most must be able to.
 double copies_of(const Cluster& cluster, double bytes) {
-  const Placement placement =
-      place_shards({&cluster.storage.front().name, 1}, cluster.storage).front();
-  const double copies = 1 + static_cast<double>(placement.holders.size()) /
-                                static_cast<double>(std::max<Index>(placement.data_fragments, 1));
+  const double copies =
+      storage_factor(place_shards({&cluster.storage.front().name, 1}, cluster.storage).front());
   if (copies < static_cast<double>(cluster.storage.size())) return copies;
   double able = 0;
   for (const auto& [host, disk] : disks_of(cluster))

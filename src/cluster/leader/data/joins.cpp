@@ -266,7 +266,7 @@ bool is_as_safe_as_its_parts(const Cluster& cluster, const Dataset& joined) {
   const bool is_safest = sure >= most_that_is_asked(cluster);
   return std::ranges::all_of(joined.next.replaces, [&](const DatasetId& id) {
     const DatasetRecord& part = cluster.datasets.at(id).next;
-    return sure >= protection_on(part, listed) &&
+    return sure >= up_to_full(protection_on(part, listed)) &&
            (is_safest || part.copies.former_holders().empty());
   });
 }

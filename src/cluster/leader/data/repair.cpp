@@ -24,6 +24,7 @@ constexpr std::size_t kMostRepairsAtOnce = 32;
 constexpr Index kRepairBytesAtOnce = 32 << 20;
 constexpr Index kWorkEachTick = 200'000;  // in look-ups of a name, so that a tick stays short
 constexpr Index kWorkOfASurvey = 40;      // for each shard that is troubled
+constexpr Index kWorkForEachSurveyed = 3;
 constexpr Index kWorkOfAShard = 200;
 constexpr Index kWorkOfAPlan = 2000;
 constexpr double kNever = std::numeric_limits<double>::infinity();
@@ -51,11 +52,6 @@ bool has_room_for(const Worker& worker, const ShardRecord& shard) {
          (bytes <= kRepairBytesAtOnce ? kMostRepairsAtOnce : kFewestRepairsAtOnce);
 }
 
-// The workers that can be lost while every place has a sound copy.
-Index depth_of(const Placement& placement) {
-  return std::ssize(placement.holders) + 1 - std::max<Index>(placement.data_fragments, 1);
-}
-
 void look_again(Dataset& dataset, double at) {
   dataset.inspect_at = std::min(dataset.inspect_at, at);
 }
@@ -64,7 +60,7 @@ void look_again(Dataset& dataset, double at) {
 
 void Repairer::on_tick() {
   const bool changed = update_nodes();
-  work_left_ = kWorkEachTick;
+  work_left_ = std::min<Index>(work_left_, 0) + kWorkEachTick;
   scrubber_.on_tick(std::ssize(up_));
   std::vector<Dataset*> due;
   for (auto& [id, dataset] : cluster_.datasets) {
@@ -131,7 +127,10 @@ void Repairer::inspect(Dataset& dataset) {
   dataset.inspected_at = cluster_.now;
   Survey survey = survey_of(cluster_, dataset, away_);
   dataset.protection = survey.shown;
-  work_left_ -= kWorkOfASurvey * (1 + std::ssize(survey.troubled)) + std::ssize(shards);
+  const Index work = kWorkOfASurvey * (1 + std::ssize(survey.troubled)) + std::ssize(shards);
+  work_left_ -= work;
+  // A survey can take more than a tick has. Later ticks then pay for the use that is made of it.
+  const Index least_left = std::min<Index>(work_left_ - kWorkForEachSurveyed * work, 0);
   if (dataset.mended || cluster_.is_touched.contains(record.manifest.id) ||
       dataset.next.copies.bad() != record.copies.bad())
     return;
@@ -175,22 +174,26 @@ void Repairer::inspect(Dataset& dataset) {
       return !is_up_in(cluster_)(node) || !(is_due || is_unchecked(node));
     });
     const bool is_lost = !is_within_reach(cluster_, holdings.sound);
+    const bool must_leave = std::ranges::any_of(nodes_of(shard.placement), is_leaving);
+    const Protection present = protection_at(holdings.sound, sites_);
+    const bool needs_a_plan = must_leave || !(present >= goal_for(shard.placement));
     const bool is_dealt_with = (is_lost && adopt_strays(dataset, shard, holdings)) ||
-                               rebuild(dataset, shard, holdings) ||
+                               (needs_a_plan && rebuild(dataset, shard, holdings)) ||
                                check(dataset, shard, shard.placement, wanted) ||
                                (!is_lost && adopt_strays(dataset, shard, holdings));
     if (!is_dealt_with) {
       dataset.to_scrub.erase(rank);
       // What kept a worker from helping can lapse without any event.
-      if (!(protection_at(holdings.sound, sites_) >= best_) ||
-          std::ranges::any_of(nodes_of(shard.placement), is_leaving))
+      const bool has_places_to_fill = nodes_of(holdings.sound).size() <
+                                      std::min(1 + shard.placement.holders.size(), targets_.size());
+      if (has_places_to_fill || must_leave || !(present >= best_))
         look_again(dataset, cluster_.now + kReconsiderSeconds);
       // Those who failed it are all that is left, so they have another turn.
       const bool has_avoided = !std::exchange(dataset.care[rank].avoided, {}).empty();
       if (has_avoided || is_lost || !wanted.empty())
         look_again(dataset, cluster_.now + kRepairRetrySeconds);
     }
-    if ((work_left_ -= kWorkOfAShard) > 0) continue;
+    if ((work_left_ -= kWorkOfAShard) > least_left) continue;
     dataset.inspected = rank.value + 1;
     return;
   }
@@ -215,6 +218,12 @@ bool Repairer::can_go_on(Dataset& dataset, Rank rank) const {
   return false;
 }
 
+// A narrow code is never widened: its fragments would stay, and take half as much disk again.
+Protection Repairer::goal_for(const Placement& placement) const {
+  const Index least = settled_at_ > cluster_.now ? 0 : kFullProtection.workers;
+  return {std::max(depth_of(placement), least), best_.rack};
+}
+
 bool Repairer::rebuild(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings) {
   const auto is_up = is_up_in(cluster_);
   if (!is_worth_reading(cluster_, dataset, shard)) return false;
@@ -235,8 +244,7 @@ bool Repairer::rebuild(Dataset& dataset, const ShardRecord& shard, const Holding
   const auto can_send = [&](const NodeName& owner, const NodeName& holder) {
     return is_fit(holder) && has_room(holder) && may_hear(owner, holder);
   };
-  const Protection goal{
-      settled_at_ > cluster_.now ? depth_of(shard.placement) : kParityFragments + 1, best_.rack};
+  const Protection goal = goal_for(shard.placement);
   work_left_ -= kWorkOfAPlan + std::ssize(sites_);
   const std::optional<Placement> plan =
       plan_rebuilding(holdings, {sites_, targets_, can_own, can_send, goal}, shard.rank.value);

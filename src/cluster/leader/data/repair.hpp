@@ -20,6 +20,7 @@ class Repairer {
   bool update_nodes();
   void inspect(Dataset& dataset);
   bool can_go_on(Dataset& dataset, Rank rank) const;
+  Protection goal_for(const Placement& placement) const;
   // Each of these returns whether it has dealt with the shard for now.
   bool rebuild(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings);
   bool adopt_strays(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings);

@@ -1,5 +1,7 @@
 #include "cluster/leader/data/save_places.hpp"
 
+#include <unordered_set>
+
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/reach.hpp"
 #include "cluster/leader/machines/disks.hpp"
@@ -23,7 +25,7 @@ Placements place_on(const Cluster& cluster, const Job& job, const Nodes& nodes) 
 
 bool is_as_safe(const Cluster& cluster, const Placements& these, const Placements& others) {
   const Nodes up = up_nodes(cluster);
-  return protection_of(these, up) >= protection_of(others, up);
+  return protection_of(these, up) >= up_to_full(protection_of(others, up));
 }
 
 // Workers that are being drained keep their part in a job's saves while those would be weaker
@@ -52,7 +54,7 @@ Nodes holders_for(const Cluster& cluster, const Job& job) {
 
 // A shard in flight starts again when its placement changes, so change only those that must.
 Placements place_again(const Cluster& cluster, Job& job, const Nodes& nodes) {
-  std::set<std::string_view> usable;
+  std::unordered_set<std::string_view> usable;
   for (const StorageNode& node : nodes) usable.insert(node.name);
   const auto is_usable = [&](const NodeName& holder) { return usable.contains(holder); };
   std::set<NodeName>& dropped = job.run->saves.begin()->second.dropped;

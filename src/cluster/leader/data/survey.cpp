@@ -10,7 +10,7 @@ namespace {
 
 // Those of the shards' workers that are not down, and perhaps others that are not.
 std::vector<StorageNode> up_among(const Cluster& cluster, std::span<const Placement> shards) {
-  if (shards.size() * kDataFragments > cluster.workers.size()) return up_nodes(cluster);
+  if (shards.size() * kNarrowCode.data > cluster.workers.size()) return up_nodes(cluster);
   std::vector<StorageNode> up;
   std::set<const Worker*> seen;
   for (const Placement& shard : shards)
@@ -33,10 +33,9 @@ Survey survey_of(const Cluster& cluster, Dataset& dataset, std::span<const NodeN
   Survey survey{copies.shards_in_question()};
   for (const auto& [rank, node] : record.copies.bad()) survey.troubled.insert(rank);
   for (const NodeName& node : away)
-    if (const std::vector<Rank>* const ranks = find(dataset.nodes, node))
-      survey.troubled.insert(ranks->begin(), ranks->end());
+    for (const Rank rank : dataset.nodes.shards_on(node)) survey.troubled.insert(rank);
 
-  std::optional<Protection> of_rest;
+  std::optional<Survival> of_rest;
   std::vector<Placement> presumed, checked, intact;
   for (std::size_t place = 0; place < shards.size(); ++place) {
     const ShardRecord& shard = shards[place];
@@ -56,12 +55,12 @@ Survey survey_of(const Cluster& cluster, Dataset& dataset, std::span<const NodeN
 
   const std::vector<StorageNode> up = up_among(cluster, presumed);
   const auto with_rest = [&](const std::vector<Placement>& these) {
-    if (these.empty()) return of_rest.value_or(Protection{});
-    const Protection own = protection_of(these, up);
+    if (these.empty()) return of_rest.value_or(Survival{});
+    const Survival own = protection_of(these, up);
     return weakest(own, of_rest.value_or(own));
   };
   survey.shown = with_rest(checked);
-  if (survey.shown.workers < 0 && with_rest(presumed).workers >= 0) survey.shown = {0, false};
+  if (survey.shown.workers < 0 && with_rest(presumed).workers >= 0) survey.shown = {};
   survey.of_intact = with_rest(intact);
   return survey;
 }

@@ -156,9 +156,9 @@ class Outcome {
     const Protection protection = protection_at(sound, sites);
     const bool is_rescue =
         !is_within_reach(cluster_, before.sound) && is_within_reach(cluster_, sound);
-    if (!is_rescue &&
-        (protection.workers < 0 || !(protection >= protection_at(before.sound, sites))))
-      return false;
+    const Protection due = weakest(protection_at(before.sound, sites),
+                                   strongest(protection_at(care_.planned, sites), kFullProtection));
+    if (!is_rescue && (protection.workers < 0 || !(protection >= due))) return false;
     shard_.placement = after;
     dataset_.moved.insert(shard_.rank);
     for (const NodeName& node : nodes_of(before.named)) {

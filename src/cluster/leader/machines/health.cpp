@@ -296,8 +296,8 @@ Protection best_protection(std::span<const StorageNode> nodes) {
   for (const StorageNode& node : nodes) ++sizes[node.rack];
   const auto owner = std::ranges::max_element(
       nodes, {}, [&](const StorageNode& node) { return sizes[node.rack]; });
-  return owner == nodes.end() ? Protection{}
-                              : protection_of(place_shards({&owner->name, 1}, nodes), nodes);
+  if (owner == nodes.end()) return {};
+  return up_to_full(protection_of(place_shards({&owner->name, 1}, nodes), nodes));
 }
 
 void add_addresses(const Cluster& cluster, const Placement& placement, Directory& directory) {

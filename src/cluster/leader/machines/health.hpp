@@ -62,7 +62,7 @@ std::vector<StorageNode> nodes_where(const Cluster& cluster,
 std::vector<StorageNode> up_nodes(const Cluster& cluster);  // as far as is known
 // A machine that is off may return with its copies, until it is removed.
 std::vector<StorageNode> listed_nodes(const Cluster& cluster);
-// What a shard survives if it is placed afresh on `nodes`, whichever of them owns it.
+// How much of full protection a shard has if it is placed afresh on `nodes`, whichever owns it.
 Protection best_protection(std::span<const StorageNode> nodes);
 
 // The storage addresses of those of `placement`'s nodes that may be up.

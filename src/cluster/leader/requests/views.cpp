@@ -83,14 +83,16 @@ Json summary_view(const Job& job) {
   return view;
 }
 
-Json protection_view(const Protection& protection) {
+Json protection_view(const Survival& protection) {
   const Index count = protection.workers;
   std::string text = count < 0    ? "cannot be made whole from the machines that are up"
                      : count == 0 ? "does not survive the loss of a worker's disk"
                      : count == 1 ? "survives the loss of any one worker"
                                   : fmt::format("survives the loss of any {} workers", count);
-  if (count > 0 && protection.rack) text += ", or of any one rack";
-  return {{"workers", count}, {"rack", protection.rack}, {"text", text}};
+  if (protection.racks == 1) text += ", or of any one rack";
+  if (protection.racks > 1) text += fmt::format(", or of any {} racks", protection.racks);
+  return {
+      {"workers", count}, {"rack", protection.rack}, {"racks", protection.racks}, {"text", text}};
 }
 
 // The built-in start is itself nearly laminar, so a flow is given time to break down.
@@ -162,14 +164,15 @@ std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
 }
 
 // The least over all that the job keeps, since older datasets can be rebuilt later than its save.
-std::optional<Protection> weakest_protection(const Cluster& cluster, const Job& job) {
+std::optional<Survival> weakest_protection(const Cluster& cluster, const Job& job) {
   const std::optional<DatasetId>& latest = beginning(*job.durable);
   if (!latest) return std::nullopt;
   std::vector<DatasetId> ids = kept_datasets(cluster, job.id, DatasetKind::save);
   for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::records))
     ids.push_back(id);
   ids.push_back(*latest);
-  Protection weakest{std::numeric_limits<Index>::max(), true};
+  constexpr Index kAny = std::numeric_limits<Index>::max();
+  Survival weakest{{kAny, true}, kAny};
   for (const DatasetId& id : ids) {
     const Dataset* const dataset = find(cluster.datasets, id);
     if (dataset == nullptr || !dataset->protection) return std::nullopt;
@@ -250,7 +253,7 @@ Json status_view(const Cluster& cluster, const Job& job) {
   const auto& [spec, attempt, progress] = *job.durable;
   Json view = summary_view(job);
   add_save(cluster, progress, view);
-  const std::optional<Protection> protection = weakest_protection(cluster, job);
+  const std::optional<Survival> protection = weakest_protection(cluster, job);
   view["protection"] = protection ? protection_view(*protection) : Json();
   view["kept"] = kept_view(cluster, job);
   view["kept_trouble"] = kept_trouble(cluster, job);

@@ -11,6 +11,7 @@
 #include "cluster/leader/state/log.hpp"
 #include "cluster/leader/state/name_table.hpp"
 #include "cluster/leader/state/records.hpp"
+#include "cluster/leader/state/shard_index.hpp"
 #include "planning/planner.hpp"
 #include "saving/placement.hpp"
 
@@ -284,13 +285,12 @@ struct Dataset {
   std::map<std::string, double> holds;  // until when
   double changed_at = kLongAgo;
 
-  // The shards of which the durable manifest gives each worker a copy, in order.
-  std::unordered_map<NodeName, std::vector<Rank>> nodes;
+  ShardIndex nodes;      // of the durable manifest
   std::set<Rank> moved;  // the shards that `next` may place otherwise than the durable manifest
   // What each shard of the durable manifest survives while all its copies count. Nothing for one
   // that lacks a listed worker in some place. It is empty until the repairer needs it.
-  std::vector<std::optional<Protection>> protection_if_whole;
-  std::optional<Protection> protection;
+  std::vector<std::optional<Survival>> protection_if_whole;
+  std::optional<Survival> protection;
   std::map<Rank, std::pair<NodeName, Index>> repairs;  // the worker and the repair's id
   bool mended = false;  // `next` has repairs that are waiting to be written together
   double inspect_at = 0;

@@ -4,6 +4,7 @@
 
 #include "base/json.hpp"
 #include "case/case_file.hpp"
+#include "cluster/leader/state/shard_table.hpp"
 #include "planning/planner.hpp"
 
 namespace millrace::leader {
@@ -99,11 +100,37 @@ void bring_up_to_date(Progress& progress, const Json& stored) {
   read_member(stored, "overtaken", progress.ticket.overtaken);
 }
 
+// A small manifest stays in the form that packs have too, which any reader of CBOR can show.
+bool has_table(const DatasetRecord& record) {
+  constexpr std::size_t kMostPlainShards = 64;
+  return record.manifest.shards.size() > kMostPlainShards;
+}
+
+template <class T>
+Json stored_form(const T& record) {
+  return record;
+}
+
+Json stored_form(DatasetRecord record) {
+  Json stored = record.copies;
+  if (has_table(record))
+    stored["shard_table"] = Json::binary(tabulate(std::exchange(record.manifest.shards, {})));
+  stored.update(Json(record));
+  return stored;
+}
+
+void read_the_rest(DatasetRecord& record, const Json& stored) {
+  stored.get_to(record.copies);
+  if (const auto table = stored.find("shard_table"); table != stored.end())
+    record.manifest.shards = shards_in_table(table->get_binary());
+}
+
 // The lowest that can hold the record. In format 1 a manifest has no gaps between its shards.
 template <class T>
 Index format_of(const T& record) {
   if constexpr (std::is_same_v<T, DatasetRecord>) {
     const std::vector<ShardRecord>& shards = record.manifest.shards;
+    if (has_table(record)) return 4;
     if (!shards.empty() && shards.back().rank.value >= std::ssize(shards)) return 2;
   }
   // A leader that passed over this would run a rebuild as a user's job.
@@ -122,8 +149,7 @@ template <class T>
 Bytes pack(const T& record) {
   Json stored;
   stored["format"] = format_of(record);
-  stored["record"] = record;
-  if constexpr (std::is_same_v<T, DatasetRecord>) stored["record"].update(Json(record.copies));
+  stored["record"] = stored_form(record);
   stored["sum"] = Json::binary(Bytes(kSumBytes));
   Bytes packed = Json::to_cbor(stored);
   std::ranges::copy(sum_for(packed), packed.end() - kSumBytes);
@@ -141,7 +167,7 @@ T unpack(ByteView bytes) {
   if constexpr (std::is_same_v<T, JobSpec>)
     bring_up_to_date(record, stored.at("record").at("settings"));
   if constexpr (std::is_same_v<T, Progress>) bring_up_to_date(record, stored.at("record"));
-  if constexpr (std::is_same_v<T, DatasetRecord>) stored.at("record").get_to(record.copies);
+  if constexpr (std::is_same_v<T, DatasetRecord>) read_the_rest(record, stored.at("record"));
   if constexpr (std::is_same_v<T, AttemptRecord>) {
     if (record.began == 0 && !record.history.empty()) record.began = record.history.back().date;
     // Earlier releases named one job, which had most likely never started.

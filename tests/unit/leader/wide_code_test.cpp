@@ -1,0 +1,126 @@
+// A large cluster's saves have the wide code, keep it, and hold nothing up for it.
+#include <gmock/gmock.h>
+
+#include "cluster/leader/state/records.hpp"
+#include "cluster/leader/state/shard_table.hpp"
+#include "leader/running_job.hpp"
+#include "saving/rebuilding.hpp"
+
+namespace millrace::model {
+namespace {
+
+struct WideJob {
+  WideJob(Index workers, Index ranks, Index steps = 10, Index racks = 0)
+      : world(workers, 1, racks), job(world.submit(small_case(ranks, steps))) {
+    world.run_until([&] { return world.seen[job].saved_step >= 10; }, 60);
+    world.run_for(15);
+  }
+
+  Json protection() { return world.status(job)["protection"]; }
+  const Manifest& manifest() const { return world.store.manifests.rbegin()->second; }
+  void destroy_copies(std::size_t count) {
+    const std::vector<NodeName> nodes = nodes_of(manifest().shards[0].placement);
+    for (const NodeName& node : std::span(nodes).first(count)) {
+      world.crash(world.machines.all.at(node));
+      world.machines.wipe(world.machines.all.at(node));
+    }
+  }
+  void drain(Range numbers) {
+    for (Index n = numbers.begin; n < numbers.end; ++n)
+      world.ask("drain", world.machine(n).info.name);
+    for (Index n = numbers.begin; n < numbers.end; ++n)
+      world.run_until([&] { return world.leader().workers()[n]["state"] == "drained"; }, 60);
+  }
+
+  World world;
+  JobId job;
+};
+
+TEST(WideCode, ASaveSurvivesSixLossesAgainAndAgainUnderNewLeaders) {
+  WideJob run(100, 80);
+  for (Index round = 0; round < 3; ++round) {
+    EXPECT_EQ(run.protection()["text"], "survives the loss of any 6 workers, or of any 6 racks");
+    run.destroy_copies(6);
+    run.world.run_for(3);
+    EXPECT_EQ(run.protection()["workers"], 0);
+    run.world.run_for(5.0 * static_cast<double>(round));
+    run.world.replace_leader(1);
+    run.world.run_for(60);
+    EXPECT_TRUE(run.world.machines.is_whole(run.manifest()));
+  }
+}
+
+TEST(WideCode, OneLostFragmentIsRebuiltThoughFiveMoreCouldGo) {
+  WideJob run(30, 1, 10, 5);
+  EXPECT_EQ(run.protection()["racks"], 2);
+  run.world.crash(run.world.machines.all.at(run.manifest().shards[0].placement.holders[7]));
+  run.world.run_for(3);
+  EXPECT_EQ(run.protection()["workers"], 5);
+  EXPECT_EQ(run.protection()["racks"], 1);
+  run.world.run_for(20);
+  EXPECT_EQ(run.protection()["workers"], 6);
+  EXPECT_EQ(run.protection()["racks"], 2);
+}
+
+TEST(WideCode, AClusterCanBeDrainedUntilItIsSmall) {
+  for (const Index steps : {Index{10}, kEndless}) {
+    WideJob run(30, 4, steps);
+    for (Index first = 0; const auto& [end, least] : {std::pair(6, 6), {11, 3}, {24, 3}}) {
+      run.drain({std::exchange(first, end), end});
+      EXPECT_GE(run.protection()["workers"], least) << end;
+    }
+    EXPECT_EQ(run.manifest().shards[0].placement.data_fragments, 3);
+  }
+}
+
+TEST(WideCode, PlacesThatADrainLeftEmptyAreFilledWhenItIsUndone) {
+  WideJob run(24, 4);
+  run.drain({0, 5});
+  EXPECT_EQ(run.protection()["workers"], 4);
+  for (Index n = 0; n < 5; ++n)
+    run.world.ask("drain", run.world.machine(n).info.name, {{"undo", true}});
+  run.world.run_until([&] { return run.protection()["workers"] == 6; }, 30);
+}
+
+TEST(WideCode, SavesGoOnWithNoFallbackWhileTheClusterIsJustTooSmall) {
+  WideJob run(24, 2, kEndless);
+  EXPECT_EQ(run.protection()["workers"], 6);
+  run.destroy_copies(1);
+  const Index saved = run.world.seen[run.job].saved_step;
+  run.world.run_for(9);
+  EXPECT_GT(run.world.seen[run.job].saved_step, saved);
+  EXPECT_EQ(run.protection()["workers"], 3);
+  run.world.run_until([&] { return run.world.store.manifests.size() == 1; }, 5);
+}
+
+TEST(WideCode, ANarrowSaveIsRepairedInItsOwnCodeOnceTheClusterHasGrown) {
+  WideJob run(12, 4);
+  for (Index n = 0; n < 20; ++n) run.world.machines.add();
+  run.world.run_for(30);
+  run.destroy_copies(3);
+  run.world.run_for(30);
+  EXPECT_TRUE(run.world.machines.is_whole(run.manifest()));
+  for (const ShardRecord& shard : run.manifest().shards)
+    EXPECT_EQ(storage_factor(shard.placement), 2.25);
+}
+
+TEST(ShardTable, HasTheBytesThatWereFirstStored) {
+  const Box box{{0, 8}, {2, 300}, {4, 6}};
+  const std::vector<ShardRecord> shards{
+      {Rank(3), {{"u", box, {true, false}}, {"v", box}, {"m", {}}}, 1000, 7, {"a", 2, {"", "b"}}}};
+  const Bytes table = leader::tabulate(shards);
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(table, "")),
+            "3b06016101750176016d000162012d03030b01010001000802ac02040604020000000a03"
+            "000001000000000000e80707000000000000000002020405");
+  EXPECT_EQ(leader::shards_in_table(table), shards);
+}
+
+TEST(ShardTable, ALargeManifestTakesUnderAHundredBytesAShard) {
+  WideJob run(100, 80);
+  const Bytes& stored = run.world.store.state.files.at(leader::dataset_key(run.manifest().id));
+  EXPECT_EQ(leader::unpack<leader::DatasetRecord>(stored).manifest.shards.size(), 80);
+  EXPECT_LT(stored.size(), 80 * 100);
+}
+
+}  // namespace
+}  // namespace millrace::model
