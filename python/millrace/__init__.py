@@ -5,10 +5,11 @@
     job.wait().export("results").statistics().u_mean.plot()
 """
 
-from .cluster import Cluster, Job, run
+from .cluster import Cluster, Job, plan, run
 from .program import BadInput, Error, JobFailed, Refused
 from .results import Results
 from .sweeps import open_sweep
 
 __all__ = [
-    "BadInput", "Cluster", "Error", "Job", "JobFailed", "Refused", "Results", "open_sweep", "run"]
+    "BadInput", "Cluster", "Error", "Job", "JobFailed", "Refused", "Results", "open_sweep", "plan",
+    "run"]

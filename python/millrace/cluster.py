@@ -9,7 +9,7 @@ import os
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, Union
 
 from .program import BadInput, Error, JobFailed, StrPath, assignments, call, options, toml
 from .results import Results, export_options
@@ -17,6 +17,9 @@ from .results import Results, export_options
 # Long enough for coordinators to start again after a power cut.
 LONGEST_OUTAGE_SECONDS = 600
 LONGEST_POLL_SECONDS = 2
+
+# A mapping is a status, as from Cluster.queue.
+JobOrId = Union["Job", str, int, Mapping[str, Any]]
 
 
 def run(
@@ -30,6 +33,14 @@ def run(
     """Runs a case on this machine, or resumes it, as `millrace run` does."""
     call("run", assignments(set) + options(out=out, workers=workers, threads=threads), case)
     return Results(out)
+
+
+def plan(
+    case: StrPath, *, set: Mapping[str, object] | None = None, workers: int | None = None
+) -> dict[str, Any]:
+    """What a case will need, as `millrace plan --json` gives."""
+    flags = assignments(set) + options(workers=workers, json=True)
+    return dict(json.loads(call("plan", flags, case)))
 
 
 class Cluster:
@@ -77,9 +88,44 @@ class Cluster:
     def job(self, id: str | int) -> Job:
         return Job(self, str(id))
 
-    def queue(self) -> list[dict[str, Any]]:
-        """A short status for each job, as `millrace queue --json` gives."""
-        return list(json.loads(self._call("queue", ["--json"])))
+    def queue(
+        self,
+        *,
+        state: str | Iterable[str] | None = None,
+        user: str | None = None,
+        mine: bool = False,
+        search: str | None = None,
+    ) -> list[dict[str, Any]]:
+        """A short status for each job that passes the filters, as `millrace queue --json` gives."""
+        return self._list("queue", state=with_commas(state), user=user, mine=mine, search=search)
+
+    def nodes(
+        self,
+        *,
+        state: str | Iterable[str] | None = None,
+        job: JobOrId | None = None,
+        rack: str | None = None,
+        search: str | None = None,
+    ) -> list[dict[str, Any]]:
+        """The workers and coordinators that pass the filters."""
+        id = None if job is None else id_of(job)
+        return self._list("nodes", state=with_commas(state), job=id, rack=rack, search=search)
+
+    def usage(self) -> list[dict[str, Any]]:
+        """Each user's machine-hours."""
+        return self._list("usage")
+
+    def cancel(self, jobs: JobOrId | Iterable[JobOrId]) -> None:
+        """If one is unknown or another's, it cancels the rest and then raises BadInput."""
+        self._order_all("cancel", jobs)
+
+    def delete(self, jobs: JobOrId | Iterable[JobOrId]) -> None:
+        """If one is unknown or another's, it deletes the rest and then raises BadInput."""
+        self._order_all("delete", jobs)
+
+    def unpack(self, place: StrPath, *, workers: int | None = None) -> Job:
+        """Makes a job of a pack or a kept copy."""
+        return Job(self, self._call("unpack", options(workers=workers), place).strip())
 
     def wait(self, jobs: Sequence[Job], timeout: float = math.inf) -> None:
         """Returns once all have finished, waiting through pauses and the loss of coordinators.
@@ -89,9 +135,13 @@ class Cluster:
         """
         began = heard = time.monotonic()
         left = list(jobs)
+        owner = None  # of all that are left, once that is known
         while True:
             try:
-                known = {status["job"]: status for status in self.queue()} if left[1:] else {}
+                listed = self.queue(user=owner) if left[1:] else []
+                known = {status["job"]: status for status in listed}
+                users = {known[job.id]["user"] for job in left if job.id in known}
+                owner = users.pop() if len(users) == 1 else None
                 left = [job for job in left if not has_finished(known.get(job.id) or job.status())]
                 heard = time.monotonic()
             except (BadInput, JobFailed):
@@ -106,8 +156,25 @@ class Cluster:
                 raise TimeoutError(f"job {left[0].id} has not finished after {timeout} s")
             time.sleep(min(0.02 + waited / 20, LONGEST_POLL_SECONDS, timeout - waited))
 
+    def _list(self, command: str, **filters: object) -> list[dict[str, Any]]:
+        return list(json.loads(self._call(command, options(json=True, **filters))))
+
+    def _order_all(self, command: str, jobs: JobOrId | Iterable[JobOrId]) -> None:
+        # The id "12" is not jobs 1 and 2.
+        several = [jobs] if isinstance(jobs, (Job, str, int, Mapping)) else jobs
+        if ids := [id_of(job) for job in several]:
+            self._call(command, [], *ids)
+
     def _call(self, command: str, flags: list[str], *operands: StrPath) -> str:
         return call(command, flags + options(cluster=self.folder), *operands)
+
+
+def id_of(job: JobOrId) -> str:
+    return job.id if isinstance(job, Job) else str(job["job"] if isinstance(job, Mapping) else job)
+
+
+def with_commas(words: str | Iterable[str] | None) -> str | None:
+    return words if words is None or isinstance(words, str) else ",".join(words)
 
 
 def has_finished(status: Mapping[str, Any]) -> bool:
@@ -128,6 +195,9 @@ class Job:
     def status(self) -> dict[str, Any]:
         return dict(json.loads(self._call("status", ["--json"])))
 
+    def logs(self) -> dict[str, Any]:
+        return dict(json.loads(self._call("logs", ["--json"])))
+
     def wait(self, timeout: float = math.inf) -> Job:
         """See Cluster.wait."""
         self.cluster.wait([self], timeout)
@@ -143,11 +213,17 @@ class Job:
         self._call("archive", options(out=out, keep=keep, aligned=aligned))
         return Results(os.path.join(out, f"job-{self.id}-{self.status()['submitted']:.0f}"))
 
+    def pack(self, out: StrPath, *, part: str | None = None) -> None:
+        self._call("pack", options(out=out, part=part))
+
     def pause(self) -> None:
         self._call("pause", [])
 
-    def resume(self) -> None:
-        self._call("resume", [])
+    def resume(self, *, new_realisation: bool = False) -> None:
+        self._call("resume", options(new_realisation=new_realisation))
+
+    def resize(self, workers: int, *, min_workers: int | None = None) -> None:
+        self._call("resize", options(workers=workers, min_workers=min_workers))
 
     def extend(self, *, end_time: float | None = None, steps: int | None = None) -> None:
         self._call("extend", options(end_time=end_time, steps=steps))

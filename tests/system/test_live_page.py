@@ -88,10 +88,20 @@ def test_every_job_and_machine_can_be_reached(study):
     browser.wait_for("1 to 10 of 211", "#queue")
     for _ in range(21):
         browser.click("#queue .pager button:nth-of-type(2)")
-    assert "spin-up" in browser.text("#queue")
+    browser.wait_for("spin-up", "#queue")
     assert "worker-22" not in browser.text("#machines")
     browser.find("#machines input").send_keys("worker-22")
     browser.wait_for("worker-22", "#machines table")
+
+
+def test_the_page_fetches_only_what_it_shows(study):
+    _, browser, admin, _ = study
+    browser.open(address(admin))
+    browser.wait_for("1 to 10 of 211", "#queue")
+    sizes = browser.run("""return performance.getEntriesByType("resource")
+      .filter(({name}) => name.includes("/v1/") && !name.includes("/plots"))
+      .map((answer) => answer.decodedBodySize)""")
+    assert len(sizes) >= 4 and max(sizes) < 20_000
 
 
 @pytest.mark.parametrize("screen", [{}, PHONE], ids=["desk", "phone"])

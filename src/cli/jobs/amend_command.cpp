@@ -56,10 +56,10 @@ Command amend_command() {
        {"CASE", &options->case_file, "The changed case file; by default the job's own case"},
        set_option(options->sets)},
       [options](Client& client) {
-        const Json before = client.get(job_path(options->job));
+        const Json before = client.get(brief_status_path(options->job));
         const Json status = client.order_with(job_path(options->job) + "/amend",
                                               [&] { return amendment(client, *options); });
-        tell_of_passed_snapshots(before, client.get(job_path(options->job)));
+        tell_of_passed_snapshots(before, client.get(brief_status_path(options->job)));
         fmt::print("Job {} is amended, and is {}\n", options->job, state_text(status));
       });
 }

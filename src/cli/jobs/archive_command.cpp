@@ -102,7 +102,7 @@ class SnapshotRelease {
 };
 
 void archive(Client& client, const ArchiveOptions& options) {
-  const std::string path = job_path(options.job);
+  const std::string path = brief_status_path(options.job);
   const Json first = client.get(path);
   // Job numbers repeat between clusters, and an archive may hold the only copy of a snapshot.
   const Path folder = options.out / fmt::format("job-{}-{:.0f}", first.at("job").get<std::string>(),

@@ -1,3 +1,6 @@
+#include <fmt/ranges.h>
+
+#include <set>
 #include <thread>
 
 #include "base/clock.hpp"
@@ -31,20 +34,35 @@ void print_state(const std::string& job, const Json& status) {
   fmt::print("Job {} is {}\n", job, state_text(status));
 }
 
-Command cancel() {
-  const auto job = std::make_shared<std::string>();
-  return client_command(
-      "cancel", "Stop a job for good, keeping its results", {job_option(*job)},
-      [job](Client& client) { print_state(*job, client.order(job_path(*job) + "/cancel")); });
+// As `rm` does, it goes on past a job that is unknown or another's, and fails in the end.
+Command for_each_job(std::string name, std::string summary,
+                     void (*order)(Client&, const std::string&)) {
+  const auto jobs = std::make_shared<Repeated>();
+  const auto run = [jobs, order](Client& client) {
+    std::set<std::string> seen;
+    std::vector<std::string> refusals;
+    for (const std::string& job : jobs->words) {
+      try {
+        if (seen.insert(job).second) order(client, job);
+      } catch (const BadInput& error) {
+        if (refusals.empty() || refusals.back() != error.what())
+          refusals.emplace_back(error.what());
+      }
+    }
+    if (!refusals.empty()) fail<BadInput>("{}", fmt::join(refusals, "; "));
+  };
+  return client_command(std::move(name), std::move(summary),
+                        {{"JOB", jobs.get(), "One or more ids that submit printed", kRequired}},
+                        run);
 }
 
-Command delete_job() {
-  const auto job = std::make_shared<std::string>();
-  return client_command(
-      "delete", "Remove a job and all its data", {job_option(*job)}, [job](Client& client) {
-        client.order(job_path(*job) + "/delete", {{"request_id", new_request_id()}});
-        fmt::print("Job {} is deleted\n", *job);
-      });
+void cancel(Client& client, const std::string& job) {
+  print_state(job, client.order(job_path(job) + "/cancel"));
+}
+
+void delete_job(Client& client, const std::string& job) {
+  client.order(job_path(job) + "/delete", {{"request_id", new_request_id()}});
+  fmt::print("Job {} is deleted\n", job);
 }
 
 bool has_saved_every_step(const Json& status) { return status.at("unsaved_steps") == 0; }
@@ -56,13 +74,12 @@ Command pause(const Options& options) {
       "pause", "Save a job and free its workers",
       {job_option(options->target), {"--no-wait", &options->no_wait, "Do not wait for the save"}},
       [options](Client& client) {
-        const std::string path = job_path(options->target);
-        Json status = client.order(path + "/pause");
+        Json status = client.order(job_path(options->target) + "/pause");
         while (is_pausing(status)) {
           if (options->no_wait)
             return fmt::print("Job {} will pause once it has saved\n", options->target);
           std::this_thread::sleep_for(Seconds(0.05));
-          status = client.get(path);
+          status = client.get(brief_status_path(options->target));
         }
         if (status.at("ended").is_null() &&
             (status.at("state") != "paused" || status.value("waits", false)))
@@ -200,8 +217,8 @@ std::vector<Command> control_commands() {
           resume(options),
           extend(options),
           resize(options),
-          cancel(),
-          delete_job(),
+          for_each_job("cancel", "Stop jobs for good, keeping their results", cancel),
+          for_each_job("delete", "Remove jobs and all their data", delete_job),
           drain(options),
           {"node", "Manage workers"},
           remove_node(options),

@@ -6,7 +6,7 @@
 namespace millrace::inline cli {
 
 Case parent_of(Client& client, const Case& child) {
-  const Json status = client.get(job_path(child.initial.job));
+  const Json status = client.get(brief_status_path(child.initial.job));
   Case parent = parse_begun_case(status.at("case").get<std::string>(),
                                  "the case of job " + child.initial.job);
   const Json& end = status.at("end").at("end_time");

@@ -23,7 +23,8 @@ std::span<const Row> JobFollower::poll() {
     std::this_thread::sleep_for(Seconds(polled_at_ + kShortestPollSeconds - monotonic_seconds()));
   polled_at_ = monotonic_seconds();
   try {
-    if (caught_up() && progress_.is_due()) progress_.show(client_.get(job_path(job_)), latest_);
+    if (caught_up() && progress_.is_due())
+      progress_.show(client_.get(brief_status_path(job_)), latest_);
     const auto rows = rows_.next(kWaitSeconds);
     if (!rows.empty()) latest_ = rows.back();
     return rows;

@@ -146,12 +146,16 @@ TextTable status_table(const Json& status) {
     table.push_back({"its start", text_of(report.get<StartReport>())});
   if (const std::vector<Index> steps = status.at("snapshots"); !steps.empty())
     table.push_back({"snapshots", fmt::format("at steps {}", fmt::join(steps, ", "))});
-  if (const auto spares = status.value("spares", Json::array()); !spares.empty())
-    table.push_back({"spares", std::to_string(spares.size())});
+  if (status.at("spare_workers") > 0) table.push_back({"spares", member(status, "spare_workers")});
   if (const Json breakdown = status.value("step_breakdown", Json()); breakdown.is_object())
     table.push_back({"its pace", member(breakdown, "verdict")});
   for (const Json& straggler : status.at("stragglers"))
     table.push_back({"slow machine", straggler_text(straggler)});
+  if (const auto more =
+          status.at("slow_workers").get<std::size_t>() - status.at("stragglers").size();
+      more > 0)
+    table.push_back(
+        {"slow machines", fmt::format("{} more; see `millrace nodes --state slow`", more)});
   for (const Json& warning : status.at("warnings")) table.push_back({"warning", warning});
   return table;
 }

@@ -1,8 +1,11 @@
+#include <fmt/ranges.h>
+
 #include "base/json.hpp"
 #include "cli/client_command.hpp"
 #include "cli/commands.hpp"
 #include "cli/jobs/logs_text.hpp"
 #include "cli/jobs/status_text.hpp"
+#include "cluster/protocol/percent_coding.hpp"
 
 namespace millrace::inline cli {
 namespace {
@@ -10,18 +13,96 @@ namespace {
 struct ViewOptions {
   std::string job;
   bool json = false;
+  bool all = false;
+  bool mine = false;
+  std::map<std::string, Repeated> filters;  // by the API's names
+
+  Option json_option() { return {"--json", &json, "Print JSON in place of a table"}; }
+  Option filter(const std::string& name, std::string help) {
+    return {"--" + name, &filters[name], std::move(help)};
+  }
+  std::string filtered(const std::string& path) const {
+    std::map<std::string, std::string> given;
+    for (const auto& [name, filter] : filters) {
+      // A script's unset variable must not choose every job for `delete`.
+      if (std::ranges::count(filter.words, "") > 0) fail<BadInput>("--{} cannot be empty", name);
+      if (filter.words.size() > 1) fail<BadInput>("give --{} only once", name);
+      if (!filter.words.empty()) given[name] = filter.words.front();
+    }
+    return with_query(path, given);
+  }
+  void print(const Json& answer, TextTable (*tabulate)(const Json&)) const {
+    json ? print_json(answer) : print_table(tabulate(answer));
+  }
 };
 
-// With an empty `path` it shows a job.
-Command view(std::string name, std::string summary, const std::string& path,
-             TextTable (*tabulate)(const Json&)) {
+Command status_command() {
   const auto options = std::make_shared<ViewOptions>();
-  std::vector<Option> accepted{{"--json", &options->json, "Print JSON in place of a table"}};
-  if (path.empty()) accepted.push_back(job_option(options->job));
-  return client_command(std::move(name), std::move(summary), accepted, [=](Client& client) {
-    const Json answer = client.get(path.empty() ? job_path(options->job) : path);
-    options->json ? print_json(answer) : print_table(tabulate(answer));
-  });
+  return client_command("status", "Show a job's state, progress and last save",
+                        {job_option(options->job), options->json_option()}, [=](Client& client) {
+                          const auto path = options->json ? job_path : brief_status_path;
+                          options->print(client.get(path(options->job)), status_table);
+                        });
+}
+
+Command queue_command() {
+  const auto options = std::make_shared<ViewOptions>();
+  const auto only_ids = std::make_shared<bool>();
+  return client_command(
+      "queue", "List the jobs",
+      {options->filter("state", "Only jobs in these states, such as queued,running"),
+       options->filter("user", "Only this user's jobs"),
+       {"--mine", &options->mine, "Only your own jobs"},
+       options->filter("search", "Only jobs with all these words in their name, user or reason"),
+       {"--ids", only_ids.get(), "Print only their ids, as for cancel or delete"},
+       options->json_option()},
+      [=](Client& client) {
+        std::vector<std::string>& user = options->filters["user"].words;
+        if (options->mine && !user.empty()) throw BadInput("give either --mine or --user");
+        if (*only_ids && options->json) throw BadInput("give either --ids or --json");
+        if (options->mine) user.push_back(client.get("/v1/user").at("name"));
+        const Json jobs = client.get(options->filtered("/v1/jobs"));
+        if (!*only_ids) return options->print(jobs, queue_table);
+        for (const Json& job : jobs) fmt::print("{}\n", plain_text(job.at("job")));
+      });
+}
+
+void print_page_of_nodes(const Json& page) {
+  print_table(nodes_table(page.at("nodes")));
+  const auto shown = std::ranges::count(
+      page.at("nodes"), "worker", [](const Json& node) { return plain_text(node.at("role")); });
+  if (page.at("matching") == shown) return;
+  std::vector<std::string> counts;
+  for (const auto& [state, count] : page.at("counts").items())
+    counts.push_back(fmt::format("{} {}", plain_text(count), state));
+  fmt::print(
+      "\nThese are {} of {} workers, with any in trouble first; --all lists the rest.\n"
+      "The cluster has {}.\n",
+      shown, plain_text(page.at("matching")), fmt::join(counts, ", "));
+}
+
+Command nodes_command() {
+  const auto options = std::make_shared<ViewOptions>();
+  return client_command(
+      "nodes", "List the workers and coordinators",
+      {options->filter("state", "Only nodes in these states, such as down,slow"),
+       options->filter("job", "Only this job's workers"),
+       options->filter("rack", "Only this rack's nodes"),
+       options->filter("search", "Only nodes with all these words in their name, rack or note"),
+       {"--all", &options->all, "List every worker, and not only the first hundred"},
+       options->json_option()},
+      [=](Client& client) {
+        if (options->json || options->all)
+          return options->print(client.get(options->filtered("/v1/nodes")), nodes_table);
+        print_page_of_nodes(client.get(options->filtered("/v1/machines")));
+      });
+}
+
+Command usage_command() {
+  const auto options = std::make_shared<ViewOptions>();
+  return client_command(
+      "usage", "Show each user's machine-hours", {options->json_option()},
+      [=](Client& client) { options->print(client.get("/v1/usage"), usage_table); });
 }
 
 Command logs_command() {
@@ -38,10 +119,7 @@ Command logs_command() {
 }  // namespace
 
 std::vector<Command> view_commands() {
-  return {view("status", "Show a job's state, progress and last save", "", status_table),
-          logs_command(), view("queue", "List the jobs", "/v1/jobs", queue_table),
-          view("nodes", "List the workers and coordinators", "/v1/nodes", nodes_table),
-          view("usage", "Show each user's machine-hours", "/v1/usage", usage_table)};
+  return {status_command(), logs_command(), queue_command(), nodes_command(), usage_command()};
 }
 
 }  // namespace millrace::inline cli

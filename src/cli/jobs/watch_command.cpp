@@ -45,7 +45,7 @@ void watch(Client& client, const WatchOptions& options) {
     follower.progress().redraw();
   }
   // Only a failure needs another request, for its reason; the quorum may have gone by now.
-  if (!follower.has_finished()) require_success(client.get(job_path(options.job)));
+  if (!follower.has_finished()) require_success(client.get(brief_status_path(options.job)));
 }
 
 }  // namespace

@@ -253,6 +253,7 @@ bool Client::is_ready(std::size_t coordinator) {
 
 std::string job_path(const std::string& job) { return "/v1/jobs/" + escaped(job); }
 
+std::string brief_status_path(const std::string& job) { return job_path(job) + "?brief"; }
 std::string node_path(const std::string& node) { return "/v1/nodes/" + escaped(node); }
 
 std::string user_path(const std::string& user) { return "/v1/users/" + escaped(user); }

@@ -118,6 +118,7 @@ class Client {
 
 // These escape the name, so that it stays one part of the path.
 std::string job_path(const std::string& job);
+std::string brief_status_path(const std::string& job);
 std::string node_path(const std::string& node);
 std::string user_path(const std::string& user);
 

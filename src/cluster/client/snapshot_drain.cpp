@@ -44,7 +44,7 @@ std::exception_ptr SnapshotDrain::write_fresh(const std::function<void(Step)>& w
       failure = std::current_exception();
     }
     // The first that is left is at fault, unless the cluster is.
-    client_.another().get(job_path(user_.job));
+    client_.another().get(brief_status_path(user_.job));
     std::erase_if(fresh, is_written);
     if (!fresh.empty()) fresh.erase(fresh.begin());
   }

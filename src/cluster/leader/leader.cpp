@@ -24,6 +24,7 @@
 #include "cluster/leader/requests/transfers.hpp"
 #include "cluster/leader/requests/uploads.hpp"
 #include "cluster/leader/requests/views.hpp"
+#include "cluster/leader/requests/worker_views.hpp"
 #include "cluster/leader/runs/failures.hpp"
 #include "cluster/leader/runs/rows.hpp"
 #include "cluster/leader/runs/saves.hpp"
@@ -389,9 +390,9 @@ std::optional<std::string> Leader::complaint() const {
 
 bool Leader::is_refuted() const { return state_->timeline.is_refuted(); }
 
-std::optional<Json> Leader::status(const JobId& id) const {
+std::optional<Json> Leader::status(const JobId& id, Detail detail) const {
   const Job* const job = find_shown(state_->cluster, id);
-  return job ? std::optional(status_view(state_->cluster, *job)) : std::nullopt;
+  return job ? std::optional(status_view(state_->cluster, *job, detail)) : std::nullopt;
 }
 
 std::optional<Json> Leader::position(const JobId& id) const {
@@ -404,8 +405,14 @@ std::optional<Json> Leader::logs(const JobId& id) const {
   return job ? std::optional(logs_view(*job)) : std::nullopt;
 }
 
-Json Leader::queue() const { return queue_view(state_->cluster); }
-Json Leader::workers() const { return workers_view(state_->cluster); }
+Selected<Json> Leader::list_jobs(const Selection& selection) const {
+  return queue_view(state_->cluster, selection);
+}
+
+Selected<WorkerEntry> Leader::list_workers(const Selection& selection) const {
+  return workers_view(state_->cluster, selection);
+}
+
 Json Leader::turn() const { return state_->cluster.turn(); }
 
 bool Leader::honours_rights_before(Index era) const {

@@ -11,6 +11,7 @@
 #include "base/json.hpp"
 #include "cluster/leader/state/boundary.hpp"
 #include "cluster/leader/state/kept.hpp"
+#include "cluster/leader/state/selection.hpp"
 #include "cluster/protocol/cluster_settings.hpp"
 #include "cluster/protocol/tree.hpp"
 #include "planning/planner.hpp"
@@ -67,11 +68,13 @@ class Leader {
   bool is_refuted() const;
 
   // Views of durable state, as the HTTP API gives them.
-  std::optional<Json> status(const JobId& job) const;
+  std::optional<Json> status(const JobId& job, Detail detail = Detail::whole) const;
   std::optional<Json> position(const JobId& job) const;  // only state, step and saved_step
   std::optional<Json> logs(const JobId& job) const;
-  Json queue() const;
-  Json workers() const;
+  Selected<Json> list_jobs(const Selection& selection) const;
+  Selected<WorkerEntry> list_workers(const Selection& selection) const;
+  Json queue() const { return list_jobs({}).entries; }
+  Json workers() const { return list_workers({}).entries; }
   Json usage() const;
   Json keeping() const;
   Json turn() const;  // which an order that is made now should name

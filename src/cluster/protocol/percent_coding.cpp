@@ -19,6 +19,12 @@ std::string percent_encoded(std::string_view text) {
   return encoded;
 }
 
+std::string with_query(std::string path, const std::map<std::string, std::string>& parameters) {
+  for (char separator = '?'; const auto& [name, value] : parameters)
+    path += std::exchange(separator, '&') + percent_encoded(name) + '=' + percent_encoded(value);
+  return path;
+}
+
 std::string percent_decoded(std::string_view text) {
   std::string plain;
   for (std::size_t at = 0; at < text.size(); ++at) {

@@ -22,7 +22,7 @@ constexpr Seconds kTokenPatience(3);
 constexpr Seconds kRelayPatience(60);
 constexpr Index kLargestPeerFile = Index{1} << 30;
 
-// A shared answer depends on the path alone.
+// A shared answer depends on the address alone.
 enum class Sharing { own, shared };
 
 struct Route {
@@ -34,7 +34,8 @@ struct Route {
 
 constexpr Route kRoutes[] = {
     {"POST", "/v1/jobs", submit_job},
-    {"GET", "/v1/jobs", show_queue, Sharing::shared},
+    {"GET", "/v1/jobs", show_jobs, Sharing::shared},
+    {"GET", "/v1/queue", show_page_of_jobs, Sharing::shared},
     {"GET", "/v1/jobs/*", show_job, Sharing::shared},
     {"GET", "/v1/jobs/*/rows", show_rows},
     {"GET", "/v1/jobs/*/logs", show_logs, Sharing::shared},
@@ -52,6 +53,7 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/keep", change_keeping},
     {"POST", "/v1/keep/trial", try_target},
     {"GET", "/v1/nodes", show_nodes, Sharing::shared},
+    {"GET", "/v1/machines", show_page_of_nodes, Sharing::shared},
     {"POST", "/v1/nodes/*/drain", drain_node},
     {"POST", "/v1/nodes/*/remove", remove_node},
     {"POST", kAcceptLossPath, accept_loss},
@@ -80,6 +82,13 @@ std::pair<Route, std::vector<std::string>> route_of(const IncomingRequest& reque
     if (auto parts = match(route.path, request.path); parts && route.method == request.method)
       return {route, std::move(*parts)};
   throw HttpError(404, fmt::format("the API has no {} {}", request.method, request.path));
+}
+
+// The path and the parameters, but for `relay`.
+std::string address_of(const IncomingRequest& request) {
+  auto parameters = request.query;
+  parameters.erase("relay");
+  return with_query(request.path, parameters);
 }
 
 // Only an administrator can help, so clients need not try again.
@@ -190,7 +199,7 @@ HttpResponse Api::answer_user(const IncomingRequest& request, Leadership& leader
     const Call call{request,    arguments, user,   user == kAdministrator,
                     leadership, site_,     peers_, key_};
     if (route.sharing == Sharing::own) return route.answer(call);
-    return shared_.get(fmt::format("{} {}", leadership.term(), request.path),
+    return shared_.get(fmt::format("{} {}", leadership.term(), address_of(request)),
                        std::bind_front(route.answer, call));
   } catch (const Unavailable&) {
     throw;
@@ -204,7 +213,7 @@ HttpResponse Api::relay(const IncomingRequest& request, const CoordinatorSetting
   const auto [route, arguments] = route_of(request);
   if (!request.path.starts_with("/v1/") || !std::ranges::all_of(arguments, is_plain_name))
     throw HttpError(404, "there is nothing at that path to relay");
-  return others_.at(leader.name).get(request.path, request.token, kRelayPatience);
+  return others_.at(leader.name).get(address_of(request), request.token, kRelayPatience);
 }
 
 // Only the leader knows for sure which users' tokens work.

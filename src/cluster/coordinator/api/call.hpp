@@ -8,7 +8,12 @@
 
 namespace millrace::coordinator {
 
+using leader::Detail, leader::Selected, leader::Selection, leader::WorkerEntry;
+
 inline constexpr const char* kAdministrator = "admin";
+
+inline constexpr std::array kJobStates{"queued",   "running", "recovering", "paused",
+                                       "finished", "failed",  "cancelled"};
 
 // Of a dataset's box, or of an uploaded slab.
 inline constexpr Index kLargestTransfer = Index{64} << 20;
@@ -44,10 +49,24 @@ T parse_number(std::string_view what, std::string_view text, T least, T most) {
   return value;
 }
 
+template <class T>
+T parameter(const Call& call, const std::string& name, T otherwise, T least, T most) {
+  const auto found = call.request.query.find(name);
+  return found == call.request.query.end() ? otherwise
+                                           : parse_number(name, found->second, least, most);
+}
+
+// list_calls.cpp
+Selected<Json> jobs_of(const Call& call, const Selection& selection);
+Selected<WorkerEntry> workers_of(const Call& call, const Selection& selection);
+HttpResponse show_jobs(const Call& call);
+HttpResponse show_page_of_jobs(const Call& call);
+HttpResponse show_nodes(const Call& call);
+HttpResponse show_page_of_nodes(const Call& call);
+
 // job_calls.cpp
 HttpResponse submit_job(const Call& call);
 HttpResponse change_job(const Call& call);
-HttpResponse show_queue(const Call& call);
 HttpResponse show_job(const Call& call);
 HttpResponse show_logs(const Call& call);
 HttpResponse show_rows(const Call& call);
@@ -73,8 +92,7 @@ HttpResponse change_keeping(const Call& call);
 HttpResponse fetch_slabs(const Call& call);
 
 // cluster_calls.cpp
-Json nodes_of(const Call& call);
-HttpResponse show_nodes(const Call& call);
+Json coordinators_of(const Call& call);
 HttpResponse drain_node(const Call& call);
 HttpResponse remove_node(const Call& call);
 HttpResponse accept_loss(const Call& call);

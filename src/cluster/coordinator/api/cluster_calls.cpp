@@ -75,8 +75,8 @@ Json describe(const Call& call, const CoordinatorSettings& coordinator,
 
 }  // namespace
 
-Json nodes_of(const Call& call) {
-  Json nodes = call.leadership.view(std::mem_fn(&Leader::workers));
+Json coordinators_of(const Call& call) {
+  Json nodes = Json::array();
   auto greetings = call.peers.answering();
   greetings[call.site.own.name] = call.peers.own();
   auto silent = call.peers.silent();
@@ -89,8 +89,6 @@ Json nodes_of(const Call& call) {
   }
   return nodes;
 }
-
-HttpResponse show_nodes(const Call& call) { return json_response(nodes_of(call)); }
 
 HttpResponse drain_node(const Call& call) {
   return response_for(call.ask("drain", call.arguments.at(0), json_body(call.request)));

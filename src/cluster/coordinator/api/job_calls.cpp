@@ -23,18 +23,13 @@ Json with_settings(Json body) {
   return body;
 }
 
-Json job_view(const Call& call, std::optional<Json> (Leader::*view)(const JobId&) const) {
+template <class View, class... More>
+Json job_view(const Call& call, View view, More... more) {
   const JobId& job = call.arguments.at(0);
-  auto status = call.leadership.view([&](const Leader& leader) { return (leader.*view)(job); });
+  auto status =
+      call.leadership.view([&](const Leader& leader) { return (leader.*view)(job, more...); });
   if (!status) throw HttpError(404, fmt::format("there is no job {}", job));
   return std::move(*status);
-}
-
-template <class T>
-T parameter(const Call& call, const std::string& name, T otherwise, T least, T most) {
-  const auto found = call.request.query.find(name);
-  return found == call.request.query.end() ? otherwise
-                                           : parse_number(name, found->second, least, most);
 }
 
 // The job's position once it has row `first`, has ended or has changed state, or at the deadline.
@@ -64,7 +59,7 @@ Json await_row(const Call& call, Step first, double deadline) {
 // Unlike the planner's warnings, this depends on how many workers the cluster has.
 std::optional<std::string> spares_warning(const Call& call, const JobId& job) {
   const auto status =
-      call.leadership.view([&](const Leader& leader) { return leader.status(job); });
+      call.leadership.view([&](const Leader& leader) { return leader.status(job, Detail::brief); });
   if (!status) return std::nullopt;
   const Index wanted = status->at("wanted_workers"), stepping = status->at("stepping_workers");
   if (stepping == wanted) return std::nullopt;
@@ -102,11 +97,10 @@ HttpResponse change_job(const Call& call) {
   return response_for(call.ask(action, call.arguments[0], std::move(body)));
 }
 
-HttpResponse show_queue(const Call& call) {
-  return json_response(call.leadership.view(std::mem_fn(&Leader::queue)));
+HttpResponse show_job(const Call& call) {
+  return json_response(job_view(
+      call, &Leader::status, call.request.query.contains("brief") ? Detail::brief : Detail::whole));
 }
-
-HttpResponse show_job(const Call& call) { return json_response(job_view(call, &Leader::status)); }
 
 HttpResponse show_logs(const Call& call) { return json_response(job_view(call, &Leader::logs)); }
 

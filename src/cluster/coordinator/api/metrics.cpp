@@ -8,6 +8,8 @@
 namespace millrace::coordinator {
 namespace {
 
+constexpr Index kMostDisks = 100;
+
 // The values of one scrape.
 class Scrape {
  public:
@@ -48,7 +50,7 @@ void add_job(Scrape& scrape, Json status) {
   scrape.gauge("job_step_seconds", "Wall time of a step", job, status["seconds_per_step"]);
   scrape.gauge("job_workers", "Workers that it has", job, status["workers"]);
   scrape.gauge("job_attempts", "Starts and restarts", job, status["attempt"]);
-  scrape.gauge("job_stragglers", "Machines that hold it back", job, status["stragglers"].size());
+  scrape.gauge("job_stragglers", "Machines that hold it back", job, status["slow_workers"]);
   scrape.gauge("job_kept_step", "The step of its kept copy", job, status["kept"]["step"]);
   scrape.gauge("job_kept_age_seconds", "Since the save that its kept copy has", job,
                status["kept"]["age_seconds"]);
@@ -61,19 +63,15 @@ void add_job(Scrape& scrape, Json status) {
 }
 
 // Finished jobs are only counted, so that the series do not grow without end.
-void add_jobs(Scrape& scrape, const Leadership& leadership) {
-  std::map<std::string, Index> counts{{"queued", 0},   {"running", 0},  {"recovering", 0},
-                                      {"paused", 0},   {"finished", 0}, {"failed", 0},
-                                      {"cancelled", 0}};
-  for (const Json& job : leadership.view(std::mem_fn(&Leader::queue))) {
-    ++counts[job.at("state")];
-    if (!job.at("ended").is_null()) continue;
-    auto status =
-        leadership.view([&](const Leader& leader) { return leader.status(job.at("job")); });
+void add_jobs(Scrape& scrape, const Call& call) {
+  Selected<Json> jobs = jobs_of(call, {.states = {"queued", "running", "recovering", "paused"}});
+  for (const Json& job : jobs.entries) {
+    auto status = call.leadership.view(
+        [&](const Leader& leader) { return leader.status(job.at("job"), Detail::brief); });
     if (status) add_job(scrape, std::move(*status));
   }
-  for (const auto& [state, count] : counts)
-    scrape.gauge("jobs", "Jobs by state", {{"state", state}}, count);
+  for (const char* const state : kJobStates)
+    scrape.gauge("jobs", "Jobs by state", {{"state", state}}, jobs.counts[state]);
 }
 
 void add_keeping(Scrape& scrape, const Json& keeping) {
@@ -89,22 +87,38 @@ void add_keeping(Scrape& scrape, const Json& keeping) {
   scrape.gauge("jobs_not_kept", "Jobs that have a save and no kept copy", {}, unkept);
 }
 
-void add_nodes(Scrape& scrape, const Json& nodes) {
+// Those that an alarm for low room would name.
+void add_disks(Scrape& scrape, const std::vector<WorkerEntry>& workers, bool wants_all) {
+  std::vector<std::pair<Index, std::string_view>> disks;
+  for (const WorkerEntry& worker : workers)
+    if (worker.free_disk_bytes) disks.emplace_back(*worker.free_disk_bytes, worker.name);
+  if (!wants_all && std::ssize(disks) > kMostDisks) {
+    std::ranges::nth_element(disks, disks.begin() + kMostDisks);
+    disks.resize(kMostDisks);
+  }
+  for (const auto& [bytes, name] : disks)
+    scrape.gauge("worker_free_disk_bytes", "Room for saves", {{"node", std::string(name)}}, bytes);
+}
+
+void add_nodes(Scrape& scrape, const std::vector<WorkerEntry>& workers, const Json& coordinators) {
   std::map<std::pair<std::string, std::string>, Index> counts{{{"worker", "idle"}, 0},
                                                               {{"worker", "busy"}, 0},
                                                               {{"worker", "down"}, 0},
                                                               {{"coordinator", "down"}, 0}};
-  for (const Json& node : nodes) {
-    ++counts[{node.at("role"), node.at("state")}];
-    const std::string name = node.at("name");
-    scrape.gauge("worker_free_disk_bytes", "Room for saves", {{"node", name}},
-                 node.value("free_disk_bytes", Json()));
-    if (const Json strikes = node.value("strikes", Json()); strikes > 0)
-      scrape.gauge("worker_strikes", "Times that it has given wrong bits", {{"node", name}},
-                   strikes);
-    if (const Json slow = node.value("slow", Json()); slow.is_string())
-      scrape.gauge("node_slow", "1 for a machine that is found to be slow",
-                   {{"node", name}, {"resource", slow}}, 1);
+  const auto add_slow = [&](const std::string& name, const std::string& resource) {
+    scrape.gauge("node_slow", "1 for a machine that is found to be slow",
+                 {{"node", name}, {"resource", resource}}, 1);
+  };
+  for (const WorkerEntry& worker : workers) {
+    ++counts[{"worker", std::string(worker.state)}];
+    if (worker.strikes > 0)
+      scrape.gauge("worker_strikes", "Times that it has given wrong bits", {{"node", worker.name}},
+                   worker.strikes);
+    if (worker.slow) add_slow(worker.name, *worker.slow);
+  }
+  for (const Json& node : coordinators) {
+    ++counts[{"coordinator", node.at("state")}];
+    if (node.at("slow").is_string()) add_slow(node.at("name"), node.at("slow"));
   }
   for (const auto& [kind, count] : counts)
     scrape.gauge("nodes", "Nodes by role and state", {{"role", kind.first}, {"state", kind.second}},
@@ -123,9 +137,11 @@ HttpResponse show_metrics(const Call& call) {
                  static_cast<double>(leadership.commits()));
   scrape.counter("commit_seconds_total", "Wall time of those commits", {},
                  leadership.commit_seconds());
-  add_jobs(scrape, leadership);
+  add_jobs(scrape, call);
   add_keeping(scrape, leadership.view(std::mem_fn(&Leader::keeping)));
-  add_nodes(scrape, nodes_of(call));
+  const std::vector<WorkerEntry> workers = workers_of(call, {}).entries;
+  add_nodes(scrape, workers, coordinators_of(call));
+  add_disks(scrape, workers, call.request.query.contains("all"));
   for (const Json& usage : leadership.view(std::mem_fn(&Leader::usage)))
     scrape.counter("user_machine_seconds_total", "Machine time used", {{"user", usage.at("user")}},
                    3600 * usage.at("machine_hours").get<double>());

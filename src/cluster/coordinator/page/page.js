@@ -6,7 +6,9 @@ const PLOT_REFRESH_MS = 10000;
 const PLOT_REST_PER_WORK = 50; // a large job's figures are read from its workers' disks
 const PATIENCE_MS = 5000;
 const PLOT_PATIENCE_MS = 60000;
+const MOST_WORDS = 16; // of a search
 
+let user = null; // who is signed in, once the cluster has said
 let chosenJob = null;
 // Of the figures on show: their `job`, its `step` and `saved_step` in them, their `date`, when more
 // are `due`, the times that the last requests `took`, any `failure`, and whether one `is_asking`.
@@ -54,10 +56,11 @@ function fill(target, ...children) {
   update(target, wanted);
 }
 
-// Adds a table to `parent`, and gives the function that takes its items. If there are more than
-// `pageRows`, they can be searched and paged through.
-function pagedTable(parent, pageRows, columns) {
-  let rows = [], first = 0;
+// Adds a table to `parent`, which can be searched and paged through if it has more than `limit` items.
+// It gives the function that brings it up to date. `source` takes the `search`, `offset` and `limit`,
+// and gives that page's `items`, how many are `matching`, and the `total`.
+function pagedTable(parent, limit, columns, source) {
+  let offset = 0, asked = 0, drawn = 0;
   const search = element("input", { type: "search", placeholder: "Search", "aria-label": "Search" });
   const [back, on] = ["Previous", "Next"].map((label) => element("button", {}, label));
   const place = element("span", { class: "note" });
@@ -65,29 +68,45 @@ function pagedTable(parent, pageRows, columns) {
   const holder = element("div", { class: "table" });
   parent.append(pager, holder);
 
-  const cellsOf = (item) => Object.values(columns).map((column) => column(item) ?? "");
   const names = Object.keys(columns);
   const row = (tag, cells) => element("tr", { "data-key": cells[0].textContent ?? cells[0] },
     ...cells.map((cell, index) => element(tag, { "data-column": names[index] }, cell)));
-  function draw() {
-    const words = search.value.toLowerCase().split(/\s+/).filter(Boolean);
-    const textOf = (item) => cellsOf(item).map((cell) => cell.textContent ?? cell).join(" ").toLowerCase();
-    const found = rows.filter((item) => words.every((word) => textOf(item).includes(word)));
-    if (first >= found.length) first = 0;
-    const shown = found.slice(first, first + pageRows);
-    pager.hidden = rows.length <= pageRows && words.length === 0;
+  async function draw() {
+    const turn = ++asked, first = offset, words = search.value.trim().split(/\s+/).slice(0, MOST_WORDS).join(" ");
+    const { items, matching, total } = await source({ search: words, offset: first, limit });
+    if (turn < drawn) return; // a later answer has overtaken this one
+    drawn = turn;
+    if (first > 0 && first >= matching) return turnTo(limit * (Math.ceil(matching / limit) - 1));
+    pager.hidden = total <= limit && !words;
     back.disabled = first === 0;
-    on.disabled = first + pageRows >= found.length;
-    place.textContent = shown.length ? `${first + 1} to ${first + shown.length} of ${found.length}` : "";
-    fill(holder, shown.length === 0
-      ? element("p", { class: "note" }, rows.length ? "Nothing matches." : "Nothing yet.")
-      : element("table", {}, row("th", names), ...shown.map((item) => row("td", cellsOf(item)))));
+    on.disabled = first + limit >= matching;
+    place.textContent = matching ? `${count(first + 1)} to ${count(Math.min(first + limit, matching))} of ${count(matching)}` : "";
+    fill(holder, items.length === 0
+      ? element("p", { class: "note" }, words ? "Nothing matches." : "Nothing yet.")
+      : element("table", {}, row("th", names), ...items.map((item) => row("td", cellsOf(item, columns)))));
   }
-  const turnTo = (index) => { first = index; draw(); };
+  function turnTo(index) {
+    offset = Math.max(index, 0);
+    return draw().catch(() => {}); // the next refresh says what is wrong
+  }
   search.addEventListener("input", () => turnTo(0));
-  back.addEventListener("click", () => turnTo(first - pageRows));
-  on.addEventListener("click", () => turnTo(first + pageRows));
-  return (items) => { rows = items; draw(); };
+  back.addEventListener("click", () => turnTo(offset - limit));
+  on.addEventListener("click", () => turnTo(offset + limit));
+  return draw;
+}
+
+const cellsOf = (item, columns) => Object.values(columns).map((column) => column(item) ?? "");
+const sum = (values) => values.reduce((total, value) => total + value, 0);
+
+// The same for a list that the page has whole. It gives the function that takes the list.
+function wholeTable(parent, limit, columns) {
+  let all = [];
+  const textOf = (item) => cellsOf(item, columns).map((cell) => cell.textContent ?? cell).join(" ").toLowerCase();
+  const draw = pagedTable(parent, limit, columns, ({ search, offset }) => {
+    const found = all.filter((item) => search.toLowerCase().split(" ").every((word) => textOf(item).includes(word)));
+    return { items: found.slice(offset, offset + limit), matching: found.length, total: all.length };
+  });
+  return (items) => { all = items; draw(); };
 }
 
 const state = (name) => element("span", { "data-state": name }, name);
@@ -109,8 +128,9 @@ const jobLink = (job) =>
   job && element("a", { href: `?job=${encodeURIComponent(job)}`, "aria-current": job === chosenJob }, job);
 
 // With `relay`, a coordinator that does not lead asks the one that does.
-async function ask(path, patience = PATIENCE_MS) {
-  const response = await fetch(`${origin}/v1/${path}?relay`, {
+async function ask(path, parameters = {}, patience = PATIENCE_MS) {
+  const query = Object.entries(parameters).map(([name, value]) => `&${name}=${encodeURIComponent(value)}`);
+  const response = await fetch(`${origin}/v1/${path}?relay${query.join("")}`, {
     headers: { Authorization: `Bearer ${sessionStorage.token}` },
     signal: AbortSignal.timeout(patience),
   });
@@ -127,7 +147,7 @@ function turnToNextCoordinator() {
   origin = all[(all.indexOf(origin) + 1) % all.length];
 }
 
-const fillQueue = pagedTable(byId("queue"), 10, {
+const showQueue = pagedTable(byId("queue"), 10, {
   Job: (job) => jobLink(job.job),
   Name: (job) => job.name,
   State: (job) => state(job.state),
@@ -138,18 +158,13 @@ const fillQueue = pagedTable(byId("queue"), 10, {
   Workers: (job) => `${job.workers} of ${job.wanted_workers}`,
   Left: timeLeft,
   Reason: (job) => job.reason,
+}, async (page) => {
+  const { jobs, matching, counts } = await ask("queue", { ...page, first: user });
+  chosenJob ??= jobs[0]?.job ?? null;
+  return { items: jobs, matching, total: sum(Object.values(counts)) };
 });
 
-// The user's own jobs come first. Within each part, unfinished jobs lead, and then the newest.
-function showQueue(jobs, user) {
-  const rank = (job) => (job.user === user ? 0 : 3) + (job.workers > 0 ? 0 : job.ended === null ? 1 : 2);
-  jobs.sort((a, b) => rank(a) - rank(b) || b.job - a.job);
-  const addressed = new URLSearchParams(location.search).get("job");
-  chosenJob = addressed ?? (jobs.find((job) => job.job === chosenJob) ?? jobs[0])?.job ?? null;
-  fillQueue(jobs);
-}
-
-const fillHistory = pagedTable(byId("history"), 5, {
+const fillHistory = wholeTable(byId("history"), 5, {
   Attempt: (entry) => entry.attempt,
   Began: (entry) => date(entry.date),
   "From step": (entry) => count(entry.from_step),
@@ -162,6 +177,9 @@ function outlookOf(job) {
   if (job.state === "paused" || job.state === "recovering") return "It will go on by itself.";
   return job.state === "queued" ? "It will start by itself." : "";
 }
+
+const someOf = (names, all, separator = ", ") =>
+  names.join(separator) + (all > names.length ? ` and ${count(all - names.length)} more` : "");
 
 function showJob(job) {
   const save = job.last_save, restart = job.history.at(-1);
@@ -181,15 +199,15 @@ function showJob(job) {
     Averages: job.statistics?.verdict,
     Layout: job.layout && `${job.layout.join(" × ")} pencils, ${job.pressure}, ${job.scheme}`,
     Precision: job.precision,
-    Machines: job.nodes.join(", "),
-    Spares: job.spares.join(", "),
+    Machines: someOf([...new Set(job.nodes)], job.workers),
+    Spares: someOf(job.spares, job.spare_workers),
     "A step takes": duration(job.seconds_per_step),
     "Last save": save ? `step ${count(save.step)} at ${date(save.date)}, ` +
                         `${size(save.bytes)} in ${duration(save.seconds)}` : job.ended === null ? "none yet" : "none",
     Protection: job.protection?.text,
     "Kept copy": job.kept && `step ${count(job.kept.step)}, ${duration(Math.max(job.kept.age_seconds, 1))} old, ` +
                              `in ${job.kept.place}`,
-    Stragglers: slow.join("; "),
+    Stragglers: someOf(slow, job.slow_workers, "; "),
     Warnings: job.warnings.join("; "),
   };
   fill(byId("job-title"), `Job ${job.job}: ${job.name}`);
@@ -229,7 +247,7 @@ async function showPlots(status) {
   own.is_asking = true;
   const began = Date.now();
   try {
-    const plots = await ask(`jobs/${encodeURIComponent(job)}/plots`, PLOT_PATIENCE_MS);
+    const plots = await ask(`jobs/${encodeURIComponent(job)}/plots`, {}, PLOT_PATIENCE_MS);
     if (own !== plotted) return;
     drawPlots(byId("plots"), plots);
     // The least is the work that it takes. Any more was spent waiting, as for a frozen worker.
@@ -243,7 +261,7 @@ async function showPlots(status) {
   if (own === plotted) showAgeOfPlots(status);
 }
 
-const fillMachines = pagedTable(byId("machines"), 20, {
+const showMachines = pagedTable(byId("machines"), 20, {
   Name: (node) => node.name,
   State: (node) => state(node.state),
   Role: (node) => (node.leader ? "coordinator, leading" : node.role),
@@ -253,38 +271,30 @@ const fillMachines = pagedTable(byId("machines"), 20, {
   "Free disk": (node) => size(node.free_disk_bytes),
   Note: (node) => [node.slow && `slow ${node.slow}`, node.damaged && "had damaged data", node.note]
     .filter(Boolean).join("; "),
+}, async (page) => {
+  const { nodes, matching, coordinators, counts: { slow, ...states } } = await ask("machines", page);
+  showSummary(Object.entries(states), slow, coordinators);
+  return { items: nodes, matching, total: sum(Object.values(states)) };
 });
 
-// Every worker has a tile. The table has the coordinators, and then those in trouble first.
-function showMachines(nodes) {
-  const condition = (node) => (node.slow && node.state !== "down" ? "slow" : node.state);
-  const isWell = (node) =>
-    ["idle", "busy"].includes(condition(node)) && !node.damaged && !node.strikes;
-  const rank = (node) => (node.role === "coordinator" ? 0 : isWell(node) ? 2 : 1);
-  const { compare } = new Intl.Collator("en", { numeric: true });
-  nodes.sort((a, b) => compare(a.name, b.name));
-  const workers = nodes.filter((node) => node.role === "worker");
-  fill(byId("tiles"), ...workers.map((node) =>
-    element("div", { "data-state": condition(node), title: `${node.name}: ${condition(node)}` })));
-  fillMachines(nodes.sort((a, b) => rank(a) - rank(b)));
-  const counts = new Map();
-  for (const node of workers) counts.set(condition(node), (counts.get(condition(node)) ?? 0) + 1);
-  const parts = [...counts].map(([name, number]) => `${count(number)} ${name}`);
-  const coordinators = nodes.filter((node) => node.role === "coordinator");
+function showSummary(counts, slow, coordinators) {
+  const parts = counts.map(([name, number]) => `${count(number)} ${name}`);
+  fill(byId("shares"), ...counts.map(([name, number], index) =>
+    element("div", { "data-state": name, title: parts[index], style: `flex-grow: ${number}` })));
   const ailing = coordinators.filter((node) => node.state !== "up");
-  fill(byId("summary"), `Workers: ${parts.join(", ") || "none"}. `,
+  fill(byId("summary"), `Workers: ${parts.join(", ") || "none"}${slow ? `; ${count(slow)} slow` : ""}. `,
        `Coordinators: ${coordinators.length - ailing.length} of ${coordinators.length} up`,
        ...ailing.flatMap((node) => [`, ${node.name} `, state(node.state)]));
   sessionStorage.origins = JSON.stringify(coordinators.map((node) => `https://${node.address}`));
   sessionStorage.coordinators = JSON.stringify(coordinators.map((node) => node.name));
 }
 
-const fillUsage = pagedTable(byId("usage"), 50, {
-  User: (user) => user.user,
-  "Machine-hours": (user) => rounded(user.machine_hours),
-  "Workers now": (user) => count(user.workers),
-  Running: (user) => count(user.running),
-  Queued: (user) => count(user.queued),
+const fillUsage = wholeTable(byId("usage"), 50, {
+  User: (use) => use.user,
+  "Machine-hours": (use) => rounded(use.machine_hours),
+  "Workers now": (use) => count(use.workers),
+  Running: (use) => count(use.running),
+  Queued: (use) => count(use.queued),
 });
 
 // The page tries the coordinators in turn. One that is silent does not erase what another has said.
@@ -310,11 +320,21 @@ function showFailure(failure) {
   fill(byId("notice"), why[0].toUpperCase(), why.slice(1), ".", advice, ...links);
 }
 
-async function showChosenJob(jobs) {
+async function statusOf(job) {
+  try {
+    return await ask(`jobs/${encodeURIComponent(job)}`, { brief: "" });
+  } catch (failure) {
+    if (failure.status !== 404) throw failure;
+  }
+}
+
+const addressedJob = () => new URLSearchParams(location.search).get("job");
+
+async function showChosenJob() {
   const job = chosenJob;
-  const exists = jobs.some((listed) => listed.job === job);
-  const status = exists && (await ask(`jobs/${encodeURIComponent(job)}`));
+  const status = job !== null && (await statusOf(job)), exists = Boolean(status);
   if (job !== chosenJob) return;
+  if (!exists) chosenJob = null;
   byId("job").hidden = job === null;
   for (const part of byId("job").children) part.hidden = !exists && part.id !== "job-title";
   if (!exists) return fill(byId("job-title"), `There is no job ${job}`);
@@ -326,13 +346,11 @@ async function refresh() {
   const main = document.querySelector("main");
   if (sessionStorage.token) {
     try {
-      const [jobs, nodes, users, self] =
-        await Promise.all(["jobs", "nodes", "usage", "user"].map((path) => ask(path)));
-      fill(byId("user"), self.name);
-      showQueue(jobs, self.name);
-      showMachines(nodes);
-      fillUsage(users);
-      await showChosenJob(jobs);
+      user ??= (await ask("user")).name;
+      fill(byId("user"), user);
+      chosenJob = addressedJob() ?? chosenJob;
+      await Promise.all([showQueue(), showMachines(), ask("usage").then(fillUsage)]);
+      await showChosenJob();
       main.hidden = document.querySelector("nav").hidden = false;
       byId("notice").hidden = true;
       failures.clear();
@@ -368,6 +386,7 @@ if (location.hash.length > 1) {
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.token = encodeURIComponent(byId("token").value.trim());
+  user = null;
   followAddress();
 });
 byId("sign-out").addEventListener("click", () => {

@@ -132,6 +132,7 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed,
     append_bounded(attempt.lineages,
                    {number, job.log.end() + 1, crew.layout.id(), arithmetic.build}, kMostLineages);
     job.seconds_per_step = 0;
+    job.pace = {};
   }
   attempt.shown_by =
       author != before && has_unsaved_steps(job) ? std::optional(before) : std::nullopt;

@@ -1,7 +1,5 @@
 #include "cluster/leader/machines/breakdown.hpp"
 
-#include <numeric>
-
 #include "base/json.hpp"
 #include "base/quantile.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
@@ -31,28 +29,35 @@ Spread spread_of(const LiveAttempt& run, double SolverStatus::*figure) {
   return spread_of(by_rank);
 }
 
+// Means over the ranks, and the most that one of them works.
 struct StepPart {
   std::string_view name;
-  std::vector<double> working;  // by rank
-  std::vector<double> waiting;
+  double working = 0;
+  double waiting = 0;
+  double most_working = 0;
+  Rank most_by;
 };
 
 std::vector<StepPart> phases_of(const LiveAttempt& run) {
   std::vector<StepPart> phases;
-  const std::vector<double> zeros(run.statuses.size());
-  for (std::size_t rank = 0; rank < run.statuses.size(); ++rank) {
-    for (const PhaseTime& time : run.statuses[rank].phases.all) {
-      auto phase = std::ranges::find(phases, time.name, &StepPart::name);
-      if (phase == phases.end()) phase = phases.insert(phase, {time.name, zeros, zeros});
-      phase->working[rank] = time.working;
-      phase->waiting[rank] = time.waiting;
+  const auto ranks = static_cast<double>(run.statuses.size());
+  for (Rank rank; const SolverStatus& status : run.statuses) {
+    auto phase = phases.begin();  // nearly all ranks list the same phases, in one order
+    for (const PhaseTime& time : status.phases.all) {
+      if (phase == phases.end() || phase->name != time.name)
+        phase = std::ranges::find(phases, time.name, &StepPart::name);
+      if (phase == phases.end()) phase = phases.insert(phase, {.name = time.name});
+      phase->working += time.working / ranks;
+      phase->waiting += time.waiting / ranks;
+      if (time.working > phase->most_working) {
+        phase->most_working = time.working;
+        phase->most_by = rank;
+      }
+      ++phase;
     }
+    ++rank;
   }
   return phases;
-}
-
-double mean(const std::vector<double>& values) {
-  return std::accumulate(values.begin(), values.end(), 0.0) / static_cast<double>(values.size());
 }
 
 std::string verdict_on(const Job& job, double step, const Spread& busy, const StepPart& costliest) {
@@ -75,7 +80,7 @@ std::string verdict_on(const Job& job, double step, const Spread& busy, const St
   return fmt::format(
       "the machines are busy for {:.0f}% of the step, most of all with \"{}\" ({:.0f}%), so only "
       "more or faster workers would shorten it",
-      percent(busy.typical), costliest.name, percent(mean(costliest.working)));
+      percent(busy.typical), costliest.name, percent(costliest.working));
 }
 
 }  // namespace
@@ -94,22 +99,19 @@ Json breakdown_view(const Job& job) {
   Json view;
   double step = 0;
   for (const StepPart& phase : phases) {
-    step += mean(phase.working) + mean(phase.waiting);
-    const Spread working = spread_of(phase.working);
+    step += phase.working + phase.waiting;
     view["phases"].push_back({{"phase", phase.name},
-                              {"working", mean(phase.working)},
-                              {"waiting", mean(phase.waiting)},
-                              {"max_working", working.most},
-                              {"max_node", job.members()[working.most_by.value].name}});
+                              {"working", phase.working},
+                              {"waiting", phase.waiting},
+                              {"max_working", phase.most_working},
+                              {"max_node", job.members()[phase.most_by.value].name}});
   }
   const Spread busy = spread_of(*job.run, &SolverStatus::busy_seconds_per_step);
   view["seconds"] = step;
   view["busy"] = view_of(busy);
   view["sending"] = view_of(spread_of(*job.run, &SolverStatus::send_seconds_per_step));
   view["verdict"] =
-      verdict_on(job, step, busy, *std::ranges::max_element(phases, {}, [](const StepPart& each) {
-                   return mean(each.working);
-                 }));
+      verdict_on(job, step, busy, *std::ranges::max_element(phases, {}, &StepPart::working));
   return view;
 }
 

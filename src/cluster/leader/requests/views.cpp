@@ -5,25 +5,28 @@
 #include "case/scales.hpp"
 #include "case/units.hpp"
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/drains.hpp"
 #include "cluster/leader/data/kept_copies.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/losses.hpp"
 #include "cluster/leader/jobs/predecessors.hpp"
 #include "cluster/leader/machines/breakdown.hpp"
-#include "cluster/leader/machines/claims.hpp"
-#include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/speeds.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
-#include "cluster/leader/machines/strikes.hpp"
+#include "cluster/leader/requests/paging.hpp"
 #include "cluster/leader/runs/saves.hpp"
 
 namespace millrace::leader {
 namespace {
 
 constexpr double kHour = 3600;
+constexpr std::size_t kMostNamesInBrief = 20;
+
+template <class T>
+std::span<const T> first_of(const std::vector<T>& all, std::size_t most) {
+  return std::span(all).first(std::min(most, all.size()));
+}
 
 double fraction_done(const TimeSettings& end, const Row& row) {
   double done = 0;
@@ -58,7 +61,8 @@ Json summary_view(const Job& job) {
       {"steps", end.steps}, {"end_time", end.end_time}, {"until_converged", end.until_converged}};
   view["progress"] = progress.life.is(Phase::finished) ? 1 : fraction_done(end, row);
   view["seconds_per_step"] = job.seconds_per_step > 0 ? Json(job.seconds_per_step) : Json();
-  view["seconds_left"] = seconds_left(job, end, row);
+  const std::optional<double> left = job.pace.seconds_left(end, row);
+  view["seconds_left"] = left ? left : seconds_left(job, end, row);
   view["workers"] = progress.life.is_live() ? attempt->machines() : 0;
   view["wanted_workers"] = spec->wanted;
   view["stepping_workers"] = spec->wanted - spec->left_over;
@@ -200,44 +204,26 @@ void add_save(const Cluster& cluster, const Progress& progress, Json& view) {
                        {"bytes", bytes}};
 }
 
-// Null unless a durable attempt has it.
-const Claim* shown_claim(const Cluster& cluster, const Worker& worker) {
-  if (!worker.claim) return nullptr;
-  const Progress& progress = cluster.jobs.at(worker.claim->id.job).durable->progress;
-  return progress.life.is_live() && progress.attempt == worker.claim->id.attempt ? &*worker.claim
-                                                                                 : nullptr;
+void add_machines(const Job& job, std::size_t most, Json& view) {
+  const JobRecord& record = *job.durable;
+  Json& nodes = view["nodes"] = Json::array();
+  if (record.progress.life.is_live())
+    for (const Member& member : first_of(record.attempt->members, most))
+      nodes.push_back(member.name);
+  view["spare_workers"] = job.run ? job.spares.size() : 0;
+  view["spares"] = first_of(job.spares, job.run ? most : 0);
+  const std::vector<Straggler> slow = job.run ? stragglers_of(job) : std::vector<Straggler>();
+  view["slow_workers"] = slow.size();
+  Json& stragglers = view["stragglers"] = Json::array();
+  for (const Straggler& one : first_of(slow, most))
+    stragglers.push_back(
+        {{"node", one.node}, {"resource", one.resource}, {"slowdown", one.slowdown}});
 }
 
-void add_load(const Cluster& cluster, const Worker& worker, const Claim* claim, Json& entry) {
-  entry["speed"] = worker.record.speed > 0 ? Json(1 / slowness_of(cluster, worker)) : Json();
-  entry["block"] = entry["busy_seconds_per_step"] = nullptr;
-  if (claim == nullptr) return;
-  const Job& job = cluster.jobs.at(claim->id.job);
-  const Rank rank = *claim->ranks.begin();
-  const Box block = job.durable->attempt->layout.block(rank, job.spec().settings.grid);
-  entry["block"] = {block.x.size(), block.y.size(), block.z.size()};
-  if (!job.run || job.progress().attempt != claim->id.attempt) return;
-  if (const double busy = job.run->statuses[rank.value].busy_seconds_per_step; busy > 0)
-    entry["busy_seconds_per_step"] = busy;
-}
-
-// What last went wrong with it, for as long as that still counts against it.
-std::string standing_note(const Cluster& cluster, const Worker& worker) {
-  if (worker.record.down) return worker.record.down_cause;
-  if (worker.is_hung) return "its disk does not answer";
-  if (is_full(worker)) return "its disk is full, or cannot be written";
-  if (const auto why = why_still_draining(cluster, worker)) return *why;
-  if (worker.unfit_until > cluster.now) return worker.note;
-  if (worker.is_outdated()) return "it takes no new job until it has the coordinators' build";
-  if (is_repeat_offender(cluster, worker)) return "it keeps failing; last, " + worker.note;
-  return "";
-}
-
-std::string_view state_of(const Cluster& cluster, const Worker& worker) {
-  if (worker.record.down) return "down";
-  if (worker.record.drained) return is_in_use(cluster, worker) ? "draining" : "drained";
-  if (!is_responsive(cluster, worker)) return "suspect";
-  return shown_claim(cluster, worker) || is_in_takeover(cluster, worker) ? "busy" : "idle";
+// Within one user's jobs and within the rest: the running, the waiting, and then the ended.
+int prominence_of(const JobRecord& record, const std::string& first_user) {
+  const Life& life = record.progress.life;
+  return (record.spec->user == first_user ? 3 : 0) + (life.is_live() ? 2 : life.ended() ? 0 : 1);
 }
 
 }  // namespace
@@ -249,7 +235,7 @@ Json position_view(const Job& job) {
           {"saved_step", saved_row_of(*job.durable).step}};
 }
 
-Json status_view(const Cluster& cluster, const Job& job) {
+Json status_view(const Cluster& cluster, const Job& job, Detail detail) {
   const auto& [spec, attempt, progress] = *job.durable;
   Json view = summary_view(job);
   add_save(cluster, progress, view);
@@ -273,66 +259,37 @@ Json status_view(const Cluster& cluster, const Job& job) {
   if (progress.departed && attempt->shown_by)
     view["shown_by"] =
         attempt->shown_by->layout.upright ? Json(attempt->shown_by->arithmetic.build) : Json();
-  Json& nodes = view["nodes"] = Json::array();
-  if (progress.life.is_live())
-    for (const Member& member : attempt->members) nodes.push_back(member.name);
-  view["spares"] = job.run ? job.spares : std::vector<NodeName>();
+  add_machines(job, detail == Detail::brief ? kMostNamesInBrief : std::dynamic_extent, view);
   view["step_breakdown"] = breakdown_view(job);
   Json& snapshots = view["snapshots"] = Json::array();
   if (!lacks_parts(*job.durable->spec))
     for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::save))
       snapshots.push_back(id.step);
-  Json& stragglers = view["stragglers"] = Json::array();
-  if (job.run)
-    for (const Straggler& slow : stragglers_of(job))
-      stragglers.push_back(
-          {{"node", slow.node}, {"resource", slow.resource}, {"slowdown", slow.slowdown}});
   return view;
 }
 
-Json queue_view(const Cluster& cluster) {
-  Json view = Json::array();
-  for (const auto& [id, job] : cluster.jobs)
-    if (job.durable && !job.is_rebuild()) view.push_back(summary_view(job));
-  return view;
-}
-
-Json workers_view(const Cluster& cluster) {
-  const auto kinds = count_arithmetics(cluster);
-  Json view = Json::array();
-  for (const auto& [name, worker] : cluster.workers) {
-    const WorkerInfo& info = worker.info();
-    const Claim* const claim = shown_claim(cluster, worker);
-    Json& entry = view.emplace_back();
-    entry["name"] = name;
-    entry["role"] = "worker";
-    entry["state"] = state_of(cluster, worker);
-    entry["rack"] = info.rack;
-    entry["job"] = claim ? Json(cluster.jobs.at(claim->id.job).shown_id()) : Json();
-    entry["rank"] = claim ? Json(*claim->ranks.begin()) : Json();
-    add_load(cluster, worker, claim, entry);
-    entry["pid"] = info.pid;
-    entry["data_dir"] = info.data_dir;
-    entry["address"] = info.storage;
-    entry["build"] = info.build;
-    entry["threads"] = info.threads;
-    entry["memory_bytes"] = info.memory_bytes;
-    entry["disk_bytes"] = info.disk_bytes;
-    entry["free_disk_bytes"] = worker.free_disk_bytes;
-    entry["slow"] = is_slow(cluster, worker) ? Json(worker.record.slow) : Json();
-    entry["damaged"] = worker.record.damaged;
-    entry["strikes"] = worker.record.strikes.size();
-    entry["ephemeral"] = info.is_ephemeral;
-    const bool odd = !kinds.empty() && !worker.record.down && !worker.is_outdated() &&
-                     !worker.has(kinds.front().first);
-    std::vector<std::string> notes{strikes_note(worker), standing_note(cluster, worker)};
-    if (odd)
-      notes.emplace_back(
-          "its build or arithmetic differs from most, so it cannot share their jobs");
-    std::erase(notes, "");
-    entry["note"] = fmt::to_string(fmt::join(notes, "; "));
+Selected<Json> queue_view(const Cluster& cluster, const Selection& selection) {
+  Selected<Json> selected;
+  std::vector<std::pair<int, const Job*>> chosen;
+  for (const auto& [id, job] : cluster.jobs) {
+    if (!job.durable || job.is_rebuild()) continue;
+    const auto& [spec, attempt, progress] = *job.durable;
+    const std::string state = Json(progress.life.shown_state());
+    ++selected.counts[state];
+    if (selection.takes_state(state) && (selection.user.empty() || selection.user == spec->user) &&
+        selection.finds_words_in(
+            {id, spec->settings.name, state, spec->user, progress.life.reason()}))
+      chosen.emplace_back(
+          selection.page ? prominence_of(*job.durable, selection.page->first_user) : 0, &job);
   }
-  return view;
+  selected.matching = std::ssize(chosen);
+  if (selection.page)
+    keep_page(chosen, *selection.page, [](const auto& one, const auto& other) {
+      return one.first != other.first ? one.first > other.first
+                                      : NumericOrder()(other.second->id, one.second->id);
+    });
+  for (const auto& [prominence, job] : chosen) selected.entries.push_back(summary_view(*job));
+  return selected;
 }
 
 Json usage_view(const Cluster& cluster) {

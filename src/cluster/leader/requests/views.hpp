@@ -3,15 +3,16 @@
 
 #include "base/json_fwd.hpp"
 #include "cluster/leader/state/cluster.hpp"
+#include "cluster/leader/state/selection.hpp"
 
 namespace millrace::leader {
 
 // These take a job that is durable.
 Json position_view(const Job& job);
-Json status_view(const Cluster& cluster, const Job& job);
+Json status_view(const Cluster& cluster, const Job& job, Detail detail = Detail::whole);
 
-Json queue_view(const Cluster& cluster);
-Json workers_view(const Cluster& cluster);
+// On a page, unfinished jobs come first, and then the newest.
+Selected<Json> queue_view(const Cluster& cluster, const Selection& selection);
 Json usage_view(const Cluster& cluster);
 
 Json logs_view(const Job& job);

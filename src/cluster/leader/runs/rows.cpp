@@ -34,6 +34,9 @@ void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows) {
     reached = row.step;
   }
   if (reached == before) return;
+  if (job.run->first_row_at && !job.is_rebuild())
+    job.pace.add(cluster.now - job.run->last_row_at, reached - before, job.spec().settings.time,
+                 job.log.last());
   job.run->advanced_at = job.run->last_row_at = cluster.now;
   if (!job.run->first_row_at) job.run->first_row_at = cluster.now;
   if (const auto since = std::exchange(job.unpaid_since, std::nullopt))

@@ -10,6 +10,7 @@
 
 #include "cluster/leader/state/log.hpp"
 #include "cluster/leader/state/name_table.hpp"
+#include "cluster/leader/state/pace.hpp"
 #include "cluster/leader/state/records.hpp"
 #include "cluster/leader/state/shard_index.hpp"
 #include "planning/planner.hpp"
@@ -222,6 +223,7 @@ struct Job {
   // In how many of its setbacks each machine may have been the one at fault.
   std::map<NodeName, Index> suspicions;
   double seconds_per_step = 0;
+  Pace pace;
   std::optional<double> held_up_since;  // its saves have failed, or been too weak to commit
   std::optional<double> cramped_since;  // it has had a fallback, and no room for a further save
   Loss loss;
