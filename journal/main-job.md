@@ -19,3 +19,4 @@ Only 1,000 can answer these:
 
 A second start of 102 machines, for two minutes, asks what the first could not, since its rings were under 14 long: what a hop costs to
 an idle and to a busy machine, and whether the brief freezes are TCP's timeouts.
+A third asks whether thin strips in the band, which lose on a quiet core, win on machines whose memory is slow. No core here is like those.
