@@ -1,7 +1,7 @@
 # The changes from 0.1.0 to 0.2.0, by commit
 
 0.1.0 is b75950a. Users also ran ce61c37, as the head of main, and it calls itself 0.1.0 too. These are the two lists as they
-were kept, each against the build before it. [The changelog](../CHANGELOG.md) joins them, and leaves out the faults of
+were kept, each against the build before it. [The changelog](../changelog/0.2.0.md) joins them, and leaves out the faults of
 features that 0.1.0 did not have, unless they spoiled a result.
 
 ## From ce61c37 to af2901d

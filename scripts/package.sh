@@ -31,7 +31,7 @@ patchelf --add-needed libarc4random.so "$root/bin/millrace"
 # shellcheck disable=SC2016  # the loader expands $ORIGIN
 patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$root/bin/millrace"
 ln -s bin/millrace "$root/millrace"
-cp -r "$source"/{README.md,CHANGELOG.md,CONTRIBUTING.md,LICENSE,docs,journal,cases,tools} "$root"
+cp -r "$source"/{README.md,CHANGELOG.md,changelog,CONTRIBUTING.md,LICENSE,docs,journal,cases,tools} "$root"
 ln -s ../tools/slurm.sh "$root/bin/millrace-slurm"
 install -D -m 644 -t "$root/python" "$source"/python/{pyproject.toml,setup.py}
 install -D -m 644 -t "$root/python/millrace" "$source"/python/millrace/{*.py,py.typed}

@@ -121,7 +121,7 @@ def anchors_in(page):
 def test_every_link_leads_somewhere():
     broken = [
         (page.name, target.name, anchor)
-        for pattern in ("*.md", "docs/*.md", "journal/*.md")
+        for pattern in ("*.md", "changelog/*.md", "docs/*.md", "journal/*.md")
         for page in ROOT.glob(pattern)
         for target, anchor in links_in(page)
         if not target.exists() or (anchor and anchor not in anchors_in(target))
