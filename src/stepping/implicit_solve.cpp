@@ -19,14 +19,12 @@ void ImplicitSolve<Real>::eliminate(const ImplicitSystem<Real>& system,
 }
 
 template <class Real>
-void ImplicitSolve<Real>::substitute(const ImplicitSystem<Real>& system) {
-  for (Index j = system.planes.end - 1; j >= system.planes.begin; --j) {
-    const Plane& plane = planes_[j];
-    if (j + 1 < system.planes.end || system.rows[j][kU].band.upper != 0)
-      system.next.add_growth(j, substitute_plane(plane_of(system, j), plane.backs));
-    balance_ -= bit_sum(plane.backs.values, plane.values);
-    if (plane.begins_sheet) pool_.give_back(plane.backs.values);
-  }
+void ImplicitSolve<Real>::substitute(const ImplicitSystem<Real>& system, Index j) {
+  const Plane& plane = planes_[j];
+  if (j + 1 < system.planes.end || system.rows[j][kU].band.upper != 0)
+    system.next.add_growth(j, substitute_plane(plane_of(system, j), plane.backs));
+  balance_ -= bit_sum(plane.backs.values, plane.values);
+  if (plane.begins_sheet) pool_.give_back(plane.backs.values);
   room_ = {};
 }
 

@@ -24,8 +24,8 @@ class ImplicitSolve {
 
   // Of the system's last plane. Call it for each in turn, as the system grows.
   void eliminate(const ImplicitSystem<Real>& system, const Excess<Real>& excess);
-  // Ends the system, and leaves the solution in its sheets.
-  void substitute(const ImplicitSystem<Real>& system);
+  // Leaves the solution in plane j. Call it for each plane of the whole system, from the top down.
+  void substitute(const ImplicitSystem<Real>& system, Index j);
   // Between systems: false if a back has ever changed while it waited.
   bool is_sound() const { return balance_ == 0; }
 

@@ -58,8 +58,8 @@ void ScalarSweep<Real>::eliminate(int stage, const ImplicitSystem<Real>& system,
 }
 
 template <class Real>
-void ScalarSweep<Real>::substitute(int stage, const ImplicitSystem<Real>& system) {
-  solves_[stage].substitute(own_system(stage, system));
+void ScalarSweep<Real>::substitute(int stage, const ImplicitSystem<Real>& system, Index j) {
+  solves_[stage].substitute(own_system(stage, system), j);
 }
 
 template <class Real>

@@ -21,7 +21,7 @@ class ScalarSweep {
   void advance(int stage, const Tile& tile, Index j, const Stencil<Real>& velocity, Patch patch);
   // The implicit part, as in ImplicitSolve. The system and the excess are the velocity's.
   void eliminate(int stage, const ImplicitSystem<Real>& system, Excess<Real> excess);
-  void substitute(int stage, const ImplicitSystem<Real>& system);
+  void substitute(int stage, const ImplicitSystem<Real>& system, Index j);
   bool is_sound(int stage) const { return solves_[stage].is_sound(); }
   void fill_ghosts(int level, const Wall& wall, bool before_solve, Patch patch);
   // Once plane j of a step's second stage is final.

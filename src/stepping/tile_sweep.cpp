@@ -12,8 +12,7 @@ static_assert(std::ssize(kStages) == kMostStages);
 
 constexpr int kLevels = kMostStages + 1;
 // At worst the whole height is one system, and a stage holds its older, now, next and backs.
-constexpr Index kMostSheetsOfScalar = 4;                      // for each plane
-constexpr Index kMostSheetsAPlane = kMostSheetsOfScalar + 1;  // of the velocity, with the pressure
+constexpr Index kMostSheetsAPlane = 4;
 
 }  // namespace
 
@@ -25,9 +24,10 @@ TileSweep<Real>::TileSweep(SweepTables& tables, SweepCheck<Real>& check, int thr
       ny_(tables.grid.ny()),
       pool_(kMostSheetsAPlane * (ny_ + 2) + 4 * kLevels),
       levels_(kLevels, Level(pool_, ny_)),
+      pressure_pool_(ny_, kMostStages - 1),
       older_(pool_, ny_),
-      pressure_(pool_, ny_),
-      scalar_pool_(std::ssize(tables.scalars) * kMostSheetsOfScalar * (ny_ + 2), 1) {
+      pressure_(pressure_pool_, ny_),
+      scalar_pool_(std::ssize(tables.scalars) * kMostSheetsAPlane * (ny_ + 2), 1) {
   for (ScalarTables& scalar : tables.scalars) scalars_.emplace_back(scalar, scalar_pool_, ny_);
 }
 
@@ -37,15 +37,15 @@ void TileSweep<Real>::run(const SweepFields<Real>& fields, const Tile& tile) {
   fields_ = &fields;
   tile_ = tile;
   own_ = {{0, tile.z.size()}, {0, tile.x.size()}, tile.pitch};
-  pool_.set_pitch(tile.pitch);
-  scalar_pool_.set_pitch(tile.pitch);
+  for (SheetPool<Real>* pool : {&pool_, &pressure_pool_, &scalar_pool_})
+    pool->set_pitch(tile.pitch);
   for (int n = 0; n < kLevels; ++n) {
     for_each_queue(n, [&](SheetQueue<Real>& sheets) { sheets.restart_at(-1, patch_of(n)); });
     levels_[n].finished = levels_[n].used = 0;
     levels_[n].last_fast = kNoFace;
     levels_[n].least_room.reset();
   }
-  unchecked_.fill(-1);
+  unchecked_ = -1;
   pressure_.restart_at(0, patch_of(1));
 
   while (levels_[stages()].used < ny_) {
@@ -56,7 +56,7 @@ void TileSweep<Real>::run(const SweepFields<Real>& fields, const Tile& tile) {
     else
       open_plane();
   }
-  for (const LastUse use : {kByStage, kByBends}) check_inputs(use, ny_ + 1);
+  check_inputs_below(ny_ + 1);
   finish_deliveries();
   for_each_queue([&](SheetQueue<Real>& sheets) {
     sheets.release_below(ny_ + 1);
@@ -190,6 +190,7 @@ bool TileSweep<Real>::try_stage(int stage) {
   const MomentumSheets<Real> sheets = begin_plane(stage, j);
   advance(stage, j, sheets);
   if (stage == 0) measure(j);
+  if (stage > 0) measure_bends(stage - 1, j);
   if (weights.task.drifts()) {
     sum_drift(sheets.now, tables_.means[stage].at(j), tables_.spacings[j], own_,
               tables_.drift.of(tile_, j));
@@ -210,13 +211,9 @@ bool TileSweep<Real>::try_stage(int stage) {
   // Main memory is the first stage's `now` and the second's `older`, of which only a joined plane
   // needs the one below.
   const Index still_read = stage == 0 || joined ? j : j + 1;
-  if (stage == std::min(stages() - 1, 1)) check_inputs(kByStage, still_read);
+  if (stage == std::min(stages() - 1, 1)) check_inputs_below(still_read);
   if (joined && !last) return true;
   if (is_implicit) substitute(stage, j);
-  if (weights.task.is_second()) {
-    for (Index plane = next.finished; plane <= j; ++plane) measure_bends(stage, plane);
-    check_inputs(kByBends, still_read);
-  }
   finish_planes(stage + 1, j + 1);
   return true;
 }
@@ -261,19 +258,22 @@ void TileSweep<Real>::measure(Index j) {
   if (tables_.measures_work()) measure_work(j);
 }
 
-// After the second stage.
+// Of the second stage, as its result in plane j is used, and so is in the cache.
 template <class Real>
 void TileSweep<Real>::measure_bends(int stage, Index j) {
+  if (!tables_.weights[stage].task.is_second()) return;
   for (ScalarSweep<Real>& scalar : scalars_)
     scalar.measure(stage, tile_, j, tables_.spacings[j], own_);
-  if (!tables_.measures_bends(j)) return;
-  const std::array pressures{fields_->p, fields_->p_before};
-  const Stage& second = tables_.weights[stage].task.stage;
-  sum_bends<Real>({older_of(stage)[j], levels_[stage].sheets[j], levels_[stage + 1].sheets[j],
-                   bend_on_first(second), bend_on_third(second)},
-                  tables_.mean_bends[j],
-                  {in_memory(pressures, std::max<Index>(j - 1, 0)), in_memory(pressures, j)},
-                  tables_.pressure_scale, tables_.spacings[j], own_, tables_.bends.of(tile_, j));
+  if (tables_.measures_bends(j)) {
+    const std::array pressures{fields_->p, fields_->p_before};
+    const Stage& second = tables_.weights[stage].task.stage;
+    sum_bends<Real>({older_of(stage)[j], levels_[stage].sheets[j], levels_[stage + 1].sheets[j],
+                     bend_on_first(second), bend_on_third(second)},
+                    tables_.mean_bends[j],
+                    {in_memory(pressures, std::max<Index>(j - 1, 0)), in_memory(pressures, j)},
+                    tables_.pressure_scale, tables_.spacings[j], own_, tables_.bends.of(tile_, j));
+  }
+  if (waits_for_bends(j)) check_.after_reading(tile_, j, thread_);
 }
 
 template <class Real>
@@ -337,11 +337,23 @@ void TileSweep<Real>::eliminate(int stage, Index j) {
   for (ScalarSweep<Real>& scalar : scalars_) scalar.eliminate(stage, system, excess);
 }
 
+// The last stage delivers each plane on its way down, while that is in the cache.
 template <class Real>
 void TileSweep<Real>::substitute(int stage, Index j) {
   const ImplicitSystem<Real> system = system_of(stage, j);
-  levels_[stage].solve.substitute(system);
-  for (ScalarSweep<Real>& scalar : scalars_) scalar.substitute(stage, system);
+  const bool delivers = stage + 1 == stages();
+  Level& next = levels_[stage + 1];
+  for (Index plane = j; plane >= system.planes.begin; --plane) {
+    levels_[stage].solve.substitute(system, plane);
+    for (ScalarSweep<Real>& scalar : scalars_) scalar.substitute(stage, system, plane);
+    if (!delivers || plane == j) continue;
+    deliver(plane);
+    if (plane + 1 < j)
+      for_each_queue(stage + 1, [&](SheetQueue<Real>& sheets) { sheets.thaw(plane + 1); });
+  }
+  if (!delivers) return;
+  for (; next.used < system.planes.begin; ++next.used) deliver(next.used);
+  next.used = j;
 }
 
 template <class Real>
@@ -396,8 +408,14 @@ void TileSweep<Real>::relax(int stage, Index j) {
 template <class Real>
 bool TileSweep<Real>::try_delivery() {
   Level& last = levels_[stages()];
-  const Index j = last.used;
-  if (j + 1 >= last.finished) return false;
+  if (last.used + 1 >= last.finished) return false;
+  deliver(last.used++);
+  return true;
+}
+
+template <class Real>
+void TileSweep<Real>::deliver(Index j) {
+  const Level& last = levels_[stages()];
   if (tables_.plan.delivers) {
     Delivery<Real> delivery = fields_->delivery;
     const Box box{{j, j + 1}, tile_.z, tile_.x};
@@ -413,12 +431,9 @@ bool TileSweep<Real>::try_delivery() {
       bits.fields += scalar.deliver(stages(), tile_, j, own_, fields_->next[scalar.tables().field]);
     check_.after_delivery(bits, thread_);
   }
-  if (stages() == 0) {
-    measure(j);
-    check_inputs(kByStage, j);
-  }
-  ++last.used;
-  return true;
+  if (stages() > 0) return measure_bends(stages() - 1, j);
+  measure(j);
+  check_inputs_below(j);
 }
 
 // A level is the `now` of one stage and the `older` of the next.
@@ -433,17 +448,16 @@ void TileSweep<Real>::release_sheets() {
 }
 
 template <class Real>
-typename TileSweep<Real>::LastUse TileSweep<Real>::last_use_of(Index j) const {
-  const bool has_bends = (tables_.measures_bends(j) || !scalars_.empty()) &&
-                         std::ranges::any_of(tables_.plan.stages, &StageTask::is_second);
-  return has_bends ? kByBends : kByStage;
+bool TileSweep<Real>::waits_for_bends(Index j) const {
+  return Range{0, ny_}.contains(j) && (tables_.measures_bends(j) || !scalars_.empty()) &&
+         std::ranges::any_of(tables_.plan.stages, &StageTask::is_second);
 }
 
 // A plane is checked just after its last use, while it is in the cache.
 template <class Real>
-void TileSweep<Real>::check_inputs(LastUse use, Index end) {
-  for (Index& j = unchecked_[use]; j < end; ++j)
-    if (last_use_of(j) == use) check_.after_reading(tile_, j, thread_);
+void TileSweep<Real>::check_inputs_below(Index end) {
+  for (; unchecked_ < end; ++unchecked_)
+    if (!waits_for_bends(unchecked_)) check_.after_reading(tile_, unchecked_, thread_);
 }
 
 template class TileSweep<double>;

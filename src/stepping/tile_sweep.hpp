@@ -36,9 +36,6 @@ class TileSweep {
  private:
   static constexpr Index kNoFace = -8;  // too far below the wall to reach any sheet
 
-  // Of a plane of main memory.
-  enum LastUse : std::uint8_t { kByStage, kByBends };
-
   // The velocity that goes into a stage, or comes out of the last.
   struct Level {
     Level(SheetPool<Real>& pool, Index ny) : sheets(pool, ny), solve(pool, ny), flags(ny + 2) {}
@@ -72,6 +69,7 @@ class TileSweep {
   ImplicitSystem<Real> system_of(int stage, Index j);
   void eliminate(int stage, Index j);
   void substitute(int stage, Index j);
+  void deliver(Index j);
   void finish_planes(int level, Index end);
   // Before the implicit solve, they lack the part that follows from the cells inside.
   void fill_ghosts(int level, const Wall& wall, bool before_solve);
@@ -82,9 +80,9 @@ class TileSweep {
   void for_each_queue(int level, const Body& body);
   template <class Body>
   void for_each_queue(const Body& body);
-  LastUse last_use_of(Index j) const;
-  // Checks the planes of main memory below `end` that have this last use.
-  void check_inputs(LastUse use, Index end);
+  bool waits_for_bends(Index j) const;
+  // Checks the planes of main memory below `end`, but for those that wait for their bends.
+  void check_inputs_below(Index end);
   // A stage that has none gets its own input again.
   const SheetQueue<Real>& older_of(int stage) const;
   Patch patch_of(int level) const;
@@ -97,6 +95,8 @@ class TileSweep {
   const Index ny_;
   SheetPool<Real> pool_;
   std::vector<Level> levels_;
+  SheetPool<Real>
+      pressure_pool_;          // apart, so that a sheet that was used last is warm in every slot
   SheetQueue<Real> older_;     // only if it comes from memory
   SheetQueue<Real> pressure_;  // a slot for each later stage's guess
   SheetPool<Real> scalar_pool_;
@@ -105,7 +105,7 @@ class TileSweep {
   const SweepFields<Real>* fields_ = nullptr;
   Tile tile_;
   Patch own_;
-  std::array<Index, 2> unchecked_{};  // for each LastUse, the lowest plane that may be
+  Index unchecked_ = 0;  // the lowest plane that check_inputs_below has not passed
 };
 
 }  // namespace millrace::inline stepping

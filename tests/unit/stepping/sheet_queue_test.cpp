@@ -51,7 +51,8 @@ class LongSheetQueue : public testing::Test {
       solve.eliminate({{1, j + 1}, queue_, rows, kPatch},
                       {fast, queue_.around(j), queue_.around(j), queue_.around(j)});
     between();
-    solve.substitute({{1, kPlanes - 1}, queue_, rows, kPatch});
+    for (Index j = kPlanes - 2; j >= 1; --j)
+      solve.substitute({{1, kPlanes - 1}, queue_, rows, kPatch}, j);
     return solve.is_sound();
   }
 
