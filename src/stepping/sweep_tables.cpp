@@ -104,9 +104,14 @@ void SweepTables::verify() const {
 std::uint64_t SweepTables::digest() const {
   std::uint64_t hash = 0;
   const auto add = [&](const auto& values) { hash = checksum(bytes_of(std::span(values)), hash); };
+  // The largest are all doubles, and a sum of their bits is quicker than a checksum.
+  const auto add_doubles = [&](const auto& values) {
+    hash += bit_sum(reinterpret_cast<const double*>(values.data()),
+                    std::span(values).size_bytes() / sizeof(double));
+  };
   const auto add_weights = [&](const StageWeights& own) {
-    add(own.momentum);
-    add(own.implicit);
+    add_doubles(own.momentum);
+    add_doubles(own.implicit);
     add(own.fastest_explicit_v);
   };
   for (std::size_t stage = 0; stage < plan.stages.size(); ++stage) {

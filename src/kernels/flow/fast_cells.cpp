@@ -56,7 +56,6 @@ HWY_FLATTEN bool flag_fast_cells(const Stencil<Real>& velocity, double limit,
                                  std::optional<double>& least_room, CellFlags& flags) {
   constexpr Index kVector = kVectorValues<Real>;
   const Spread<Real> all;
-  const RoomWeights weights = room;  // a copy, which no store can change
   const Index first = patch.cells.begin - 1;
   const Patch faces{{patch.rows.begin - 1, patch.rows.end}, {first, patch.cells.end}, patch.pitch};
   const std::optional<double> least_here = std::exchange(least_room, std::nullopt);
@@ -73,6 +72,7 @@ HWY_FLATTEN bool flag_fast_cells(const Stencil<Real>& velocity, double limit,
                                        : least_room_in(velocity.here, room.means[1], room, faces)));
   if (fastest <= slow) return false;
 
+  const Room<Real> room_of(room);
   bool any = false;
   for (Index row = faces.rows.begin; row < faces.rows.end; ++row) {
     const Real* v = velocity.above.line(kV, row);
@@ -80,8 +80,8 @@ HWY_FLATTEN bool flag_fast_cells(const Stencil<Real>& velocity, double limit,
       const Vector<Real> speed = hn::Abs(load(v + i));
       if (HWY_LIKELY(hn::AllFalse(LanesOf<Real>(), speed > all(slow)))) continue;
       const Cells<Real> cells{velocity, row, i};
-      const auto above = speed > all(limit) * hn::Min(room_at(cells, {}, weights),
-                                                      room_at(cells, along(kV), weights));
+      const auto above =
+          speed > all(limit) * hn::Min(room_of(cells, {}), room_of(cells, along(kV)));
       const auto cell = hn::Iota(LanesOf<Real>(), 0) + all(i);
       const auto fast = hn::And(above, hn::And(cell >= all(first), cell < all(patch.cells.end)));
       const bool is_fast = !hn::AllFalse(LanesOf<Real>(), fast);

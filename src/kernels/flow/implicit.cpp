@@ -7,7 +7,7 @@
 #define HWY_TARGET_INCLUDE "kernels/flow/implicit.cpp"
 #include <hwy/foreach_target.h>
 // foreach_target.h comes first.
-#include "kernels/flow/gusts-inl.hpp"
+#include "kernels/flow/excess-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace millrace::inline kernels::HWY_NAMESPACE {
@@ -30,7 +30,13 @@ class ImplicitLines {
         here_(plane.next.here.slots[0]),
         above_(plane.next.above.slots[0]),
         pitch_(plane.patch.pitch),
-        places_(plane.patch.template whole_vectors<Real>()) {}
+        places_(plane.patch.template whole_vectors<Real>()),
+        backs_(weights(&BandRow::back)) {
+#pragma GCC unroll 3
+    for (int c = 0; c < kSlots; ++c)
+      plain_[c] = {all(rows_[c].band.lower), all(rows_[c].band.upper), all(rows_[c].band.own),
+                   all(0)};
+  }
 
   HWY_INLINE BitSum<Real> eliminate(const Excess<Real>& excess, const EliminatedPlane<Real>& below,
                                     OwnBacks<Real>& backs) {
@@ -42,6 +48,8 @@ class ImplicitLines {
       std::fill_n(&of_band[c * kVector], kVector, (*below.rows)[c].template band_in<Real>().back);
     const Weights pivot = weights(&BandRow::pivot);
     const Weights lower = weights(&BandRow::lower);
+
+    const ExcessTerms<Real, kScalar> terms(excess, rows_, pitch_);
 
     const Real* unread = below.backs.values;
     Real* unwritten = backs.values;
@@ -61,8 +69,8 @@ class ImplicitLines {
            for (Index lane = 0; lane < kVector; lane += kLanes<Real>) {
              const Index place = CellFlags::place_of<Real>(number) + lane;
              differs |= has_excess
-                            ? eliminate_own<true>(excess, place, from + lane, unwritten + lane)
-                            : eliminate_own<false>(excess, place, from + lane, unwritten + lane);
+                            ? eliminate_own<true>(terms, place, from + lane, unwritten + lane)
+                            : eliminate_own<false>(terms, place, from + lane, unwritten + lane);
            }
            backs.vectors.set_if(differs, number);
            unwritten += static_cast<Index>(differs) * kBacks;
@@ -74,12 +82,11 @@ class ImplicitLines {
   // link upwards keeps even the sign of a zero, as it does in a vector that has none.
   HWY_INLINE BitSum<Real> substitute(const OwnBacks<Real>& backs) {
     const bool in_band = band(kU).upper != 0;
-    const Weights back = weights(&BandRow::back);
     const Real* unread = backs.values;
     const auto substitute_in_band = [&](int c, Index at) HWY_ATTR {
       fetch_ahead(here_ + at);
       const Vector<Real> old = load(here_ + at);
-      writer_.replace(old, multiply_add(back[c], load(above_ + at), old), here_ + at);
+      writer_.replace(old, multiply_add(backs_[c], load(above_ + at), old), here_ + at);
     };
     walk(backs.vectors, in_band, substitute_in_band, [&](Index number) HWY_ATTR {
       for (int c = 0; c < kSlots; ++c) {
@@ -128,65 +135,23 @@ class ImplicitLines {
 
   // Returns whether any of its backs differs from the band's.
   template <bool kExcess>
-  HWY_INLINE bool eliminate_own(const Excess<Real>& excess, Index place, const Real* backs_below,
-                                Real* backs) {
-    // Sheets in main memory may have another pitch. A row's first vector is the one before cell 0.
-    const Index k = kExcess ? (place + kVector + kMargin * pitch_) / pitch_ - kMargin : 0;
-    const Index i = place - k * pitch_;
-    const auto room = [&](Shift shift) HWY_ATTR {
-      return kExcess ? room_at(Cells<Real>{excess.carrier, k, i}, shift, excess.room) : all(1);
-    };
-    // Of the cells behind along each axis, and then of these.
-    constexpr int kOwn = kComponents;
-    const std::array<Vector<Real>, kOwn + 1> rooms{room(-along(kU)), room(-along(kV)),
-                                                   room(-along(kW)), room({})};
+  HWY_INLINE bool eliminate_own(const ExcessTerms<Real, kScalar>& terms, Index place,
+                                const Real* backs_below, Real* backs) {
+    const auto around = terms.around(place);  // which costs nothing if it is not used
     auto differs = hn::FirstN(LanesOf<Real>(), 0);
 #pragma GCC unroll 3
     for (int c = 0; c < kSlots; ++c) {
-      const ImplicitRow& row = rows_[c];
       const Index at = c * kSlotValues<Real> + place;
-      Vector<Real> lower = all(row.band.lower);
-      Vector<Real> upper = all(row.band.upper);
       const Vector<Real> old = load(here_ + at);
-      Vector<Real> r = old;
-      Vector<Real> own = all(row.band.own);
-      if constexpr (kExcess) {
-        const Cells<Real> now{excess.now, k, i};
-        const Cells<Real> older{excess.older, k, i};
-        const auto add_side = [&](Shift face, Shift side, double limit, double of_means,
-                                  Vector<Real>& weight) HWY_ATTR {
-          Vector<Real> v;
-          if constexpr (kScalar)
-            v = all(-side.y) * Cells<Real>{excess.carrier, k, i}.at(kV, face);
-          else
-            v = all(side.y < 0 ? 0.5 : -0.5) * (now.at(kV, face - along(c)) + now.at(kV, face));
-          const Vector<Real> other = kScalar   ? room(side)
-                                     : c == kV ? rooms[side.y < 0 ? kV : kOwn]
-                                               : rooms[c];
-          const Vector<Real> inflow = beyond(
-              v, all(0.5) * (all(limit) * other + all(limit) * (c == kV ? other : rooms[kOwn])));
-          const auto pair = [&](const Cells<Real>& cells) HWY_ATTR {
-            return kScalar ? cells.at(c, side) + cells.at(c) : cells.at(c, side) - cells.at(c);
-          };
-          const Vector<Real> rise = pair(now);
-          const Vector<Real> older_rise = pair(older);
-          if constexpr (kScalar) own = negated_multiply_add(all(2 * row.on_next), inflow, own);
-          weight = multiply_add(all(row.on_next), inflow, weight);
-          r = multiply_add(inflow,
-                           negated_multiply_add(
-                               all(row.on_next), rise,
-                               multiply_add(all(row.on_older), older_rise - rise, all(of_means))),
-                           r);
-        };
-        add_side({}, -along(kV), row.limit_below, row.of_means.behind, lower);
-        add_side(along(kV), along(kV), row.limit_above, row.of_means.ahead, upper);
-      }
+      RowOfLines<Real> row = plain_[c];
+      row.r = old;
+      if constexpr (kExcess) terms.add(around, c, row);
       const Vector<Real> pivot =
-          all(1) /
-          negated_multiply_add(lower, load(backs_below + c * kVector), own + (lower + upper));
-      writer_.replace(old, pivot * multiply_add(lower, load(below_ + at), r), here_ + at);
-      store(pivot * upper, backs + c * kVector);
-      differs = hn::Or(differs, pivot * upper != all(band(c).back));
+          all(1) / negated_multiply_add(row.lower, load(backs_below + c * kVector),
+                                        row.own + (row.lower + row.upper));
+      writer_.replace(old, pivot * multiply_add(row.lower, load(below_ + at), row.r), here_ + at);
+      store(pivot * row.upper, backs + c * kVector);
+      differs = hn::Or(differs, pivot * row.upper != backs_[c]);
     }
     return !hn::AllFalse(LanesOf<Real>(), differs);
   }
@@ -197,6 +162,9 @@ class ImplicitLines {
   const Real* const above_;
   const Index pitch_;
   const Range places_;
+  // The band's.
+  const Weights backs_;
+  std::array<RowOfLines<Real>, kSlots> plain_;
   Overwriter<Real> writer_;
 };
 

@@ -24,10 +24,36 @@ HWY_INLINE void add_lines(const Real* line, Index stride, Index lines, Index cou
   }
 }
 
-// A wide vector that began in a narrow strip of ghosts would touch a second cache line.
-constexpr Index kNarrow = 4;
+// For a narrow strip of ghosts, which is read without touching the cache lines of the cells beside
+// it.
 template <class Real>
-using NarrowBits = base::summing::HWY_NAMESPACE::LaneBitSums<hn::CappedTag<Real, kNarrow>>;
+class NarrowBits {
+ public:
+  static constexpr Index kWidest = 4;
+
+  HWY_INLINE NarrowBits() {}  // NOLINT(modernize-use-equals-default): that would have no target
+
+  HWY_INLINE void add(const Real* line, Index stride, Index lines, Index count) {
+    add_lines(line, stride, lines, std::clamp<Index>(count, 1, kWidest), sums_);
+  }
+  // Of lines that end at `end`.
+  HWY_INLINE void add_before(const Real* end, Index stride, Index lines, Index count) {
+    for (; lines > 0; --lines, end += stride) {
+#pragma GCC unroll 4
+      for (Index back = kWidest; back > 0; back -= kWidth) {
+        const auto outside = hn::FirstN(Tag(), std::max<Index>(back - count, 0));
+        sums_.add(hn::IfThenZeroElse(outside, hn::LoadU(Tag(), end - back)));
+      }
+    }
+  }
+  HWY_INLINE BitSum<Real> total() const { return sums_.total(); }
+
+ private:
+  using Tag = hn::CappedTag<Real, kWidest>;
+  static constexpr Index kWidth = hn::MaxLanes(Tag());
+
+  base::summing::HWY_NAMESPACE::LaneBitSums<Tag> sums_;
+};
 
 template <class Real>
 HWY_FLATTEN BitSum<Real> plane_bits(const BasicView<Real>& array, Index j,
@@ -37,10 +63,13 @@ HWY_FLATTEN BitSum<Real> plane_bits(const BasicView<Real>& array, Index j,
   for (const Box& box : boxes) {
     if (box.z.empty() || box.x.empty()) continue;
     const Real* const first = &array(j, box.z.begin, box.x.begin);
-    if (box.x.size() <= kNarrow)
-      add_lines(first, array.stride_z, box.z.size(), box.x.size(), narrow);
+    const Index count = box.x.size();
+    if (count > narrow.kWidest)
+      add_lines(first, array.stride_z, box.z.size(), count, wide);
+    else if (box.x.begin < array.box.x.begin)
+      narrow.add_before(first + count, array.stride_z, box.z.size(), count);
     else
-      add_lines(first, array.stride_z, box.z.size(), box.x.size(), wide);
+      narrow.add(first, array.stride_z, box.z.size(), count);
   }
   return wide.total() + narrow.total();
 }
@@ -58,9 +87,9 @@ HWY_FLATTEN FramedBits<Real> framed_bits(const BasicView<Real>& array, Index j, 
   add_rows({outer.z.begin, inner.z.begin});
   const Real* line = &array(j, inner.z.begin, inner.x.begin);
   for (Index left = inner.z.size(); left > 0; --left, line += stride) {
-    add_lines(line - before, 0, 1, std::clamp<Index>(before, 1, kNarrow), sides);
+    sides.add_before(line, 0, 1, before);
     add_lines(line, 0, 1, count, cells);
-    add_lines(line + count, 0, 1, std::clamp<Index>(after, 1, kNarrow), sides);
+    sides.add(line + count, 0, 1, after);
   }
   add_rows({inner.z.end, outer.z.end});
   return {cells.total(), rows.total() + sides.total()};
