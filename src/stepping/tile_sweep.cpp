@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "kernels/flow/fast_cells.hpp"
 #include "kernels/flow/slots.hpp"
 
 namespace millrace::inline stepping {
@@ -43,7 +42,7 @@ void TileSweep<Real>::run(const SweepFields<Real>& fields, const Tile& tile) {
     for_each_queue(n, [&](SheetQueue<Real>& sheets) { sheets.restart_at(-1, patch_of(n)); });
     levels_[n].finished = levels_[n].used = 0;
     levels_[n].last_fast = kNoFace;
-    levels_[n].least_room.reset();
+    levels_[n].rooms = {};
   }
   unchecked_ = -1;
   pressure_.restart_at(0, patch_of(1));
@@ -202,7 +201,7 @@ bool TileSweep<Real>::try_stage(int stage) {
   const bool last = now.used == ny_;
   const bool fast =
       !last && flag_fast_cells(sheets.now, weights.fastest_explicit_v[j + 1],
-                               tables_.room(stage, j), patch, now.least_room, now.fast()[j + 1]);
+                               tables_.room(stage, j), patch, now.rooms, now.fast()[j + 1]);
   const bool joined = now.last_fast == j || fast || tables_.joins(j + 1);
   if (fast) now.last_fast = j + 1;
   if (last) next.sheets.add();  // for the upper wall's ghosts

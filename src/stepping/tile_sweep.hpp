@@ -6,6 +6,7 @@
 // tiles repeat a little of each other's work, and need nothing from each other.
 #pragma once
 
+#include "kernels/flow/fast_cells.hpp"
 #include "physics/fields.hpp"
 #include "stepping/scalar_sweep.hpp"
 #include "stepping/sweep_check.hpp"
@@ -47,8 +48,8 @@ class TileSweep {
     Index finished = 0;         // planes below this are final; ny + 1 once the upper ghosts are
     Index used = 0;  // the stage that it goes into has been through the planes below this
     std::vector<CellFlags> flags;
-    Index last_fast = kNoFace;         // the highest face that has been flagged as fast
-    std::optional<double> least_room;  // in plane `used`, if flag_fast_cells has found it
+    Index last_fast = kNoFace;  // the highest face that has been flagged as fast
+    RowRooms rooms{};           // in plane `used`
   };
 
   // Each does its work on one more plane, or returns false if that is not ready.

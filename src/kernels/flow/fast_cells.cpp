@@ -13,88 +13,93 @@ namespace millrace::inline kernels::HWY_NAMESPACE {
 
 using namespace flow;
 
-// The largest |value + offset| of one slot, in the vectors that meet the cells. A lane that is not
-// a number does not count.
+// Searches the upper faces of one plane, a row at a time.
 template <class Real>
-HWY_INLINE double largest_in(const Sheet<Real>& sheet, int slot, double offset, Patch cells) {
-  const Spread<Real> all;
-  const Patch joined = cells.joined_for(sheet);
-  constexpr Index kChains = 4;  // so that no comparison waits for the last
-  std::array<Vector<Real>, kChains> largest{all(0), all(0), all(0), all(0)};
-  for (Index row = joined.rows.begin; row < joined.rows.end; ++row) {
-    const Real* const line = sheet.line(slot, row);
-    const auto take = [&](Index i, Index chain) HWY_ATTR {
-      largest[chain] = hn::Max(hn::Abs(load(line + i) + all(offset)), largest[chain]);
-    };
-    Index i = joined.cells.begin & -kLanes<Real>;
-    for (; i + (kChains - 1) * kLanes<Real> < joined.cells.end; i += kChains * kLanes<Real>) {
-#pragma GCC unroll 4
-      for (Index chain = 0; chain < kChains; ++chain) take(i + chain * kLanes<Real>, chain);
-    }
-    for (; i < joined.cells.end; i += kLanes<Real>) take(i, 0);
-  }
-  return largest_lane(hn::Max(hn::Max(largest[0], largest[1]), hn::Max(largest[2], largest[3])));
-}
+class FaceSearch {
+ public:
+  HWY_INLINE FaceSearch(const Stencil<Real>& velocity, double limit, const RoomWeights& room,
+                        Range cells)
+      : planes_(velocity),
+        cells_(cells),
+        room_(room),
+        limit_(all(limit)),
+        slow_(limit_ * all(room.least)) {}
 
-// None of the cells has less room than this. It is far cheaper to find than their rooms, and spares
-// most of those.
-template <class Real>
-HWY_INLINE double least_room_in(const Sheet<Real>& velocity, Horizontal mean,
-                                const RoomWeights& room, Patch cells) {
-  constexpr double kForRounding = 1e-3;
-  ++cells.rows.end;
-  ++cells.cells.end;
-  double least = room.most - kForRounding;
-  for (const int c : {kU, kW})
-    least -= room.per_length.of(c) * largest_in(velocity, c, mean.of(c), cells);
-  return std::clamp(least, room.least, 1.0);
-}
+  // Where the widest vector of the first cell begins.
+  HWY_INLINE Index first_place() const { return cells_.begin & -kVector; }
+
+  // A bit for each widest vector, from that one, that has a fast face or follows one.
+  HWY_INLINE std::uint64_t in_row(Index row, RowRoom here, RowRoom& above) const {
+    const Real* const v = planes_.above.line(kV, row);
+    Vector<Real> fastest = all(0);
+    // A lane beside the cells may not be a number. Max then gives its second value.
+    for (Index i = first(); i < cells_.end; i += kLanes<Real>)
+      fastest = hn::Max(hn::Abs(load(v + i)), fastest);
+    if (!any(fastest > slow_)) return 0;
+    if (here == RowRoom::unknown) here = room_of_row(row, {});
+    above = room_of_row(row, along(kV));
+    if (here == RowRoom::full && above == RowRoom::full)
+      return any(fastest > limit_) ? faster(v, [&](Index) HWY_ATTR { return limit_; }) : 0;
+    return faster(v, [&](Index i) HWY_ATTR {
+      const Cells<Real> cells{planes_, row, i};
+      return limit_ * hn::Min(room_(cells, {}), room_(cells, along(kV)));
+    });
+  }
+
+ private:
+  static constexpr Spread<Real> all{};
+  static constexpr Index kVector = kVectorValues<Real>;
+
+  static HWY_INLINE bool any(hn::Mask<LanesOf<Real>> mask) {
+    return !hn::AllFalse(LanesOf<Real>(), mask);
+  }
+  HWY_INLINE Index first() const { return cells_.begin & -kLanes<Real>; }
+
+  HWY_INLINE RowRoom room_of_row(Index row, Shift plane) const {
+    Vector<Real> least = all(1);
+    for (Index i = first(); i < cells_.end; i += kLanes<Real>)
+      least = hn::Min(room_.unclamped({planes_, row, i}, plane), least);
+    return any(least < all(1)) ? RowRoom::cramped : RowRoom::full;
+  }
+
+  // It has no branch on the values, which the processor could not foresee.
+  template <class Limit>
+  HWY_INLINE std::uint64_t faster(const Real* v, const Limit& limit_at) const {
+    std::uint64_t vectors = 0;
+    Vector<Real> cell = hn::Iota(LanesOf<Real>(), 0) + all(first());
+    for (Index i = first(); i < cells_.end; i += kLanes<Real>, cell += all(kLanes<Real>)) {
+      const auto inside = hn::And(cell >= all(cells_.begin), cell < all(cells_.end));
+      std::uint64_t lanes = 0;
+      hn::StoreMaskBits(LanesOf<Real>(), hn::And(inside, hn::Abs(load(v + i)) > limit_at(i)),
+                        reinterpret_cast<std::uint8_t*>(&lanes));
+      const auto place = static_cast<std::uint64_t>(i - first_place());
+      const std::uint64_t feeds_next = lanes << place % kVector >> (kVector - 1);
+      vectors |= (static_cast<std::uint64_t>(lanes != 0) | feeds_next << 1) << place / kVector;
+    }
+    return vectors;
+  }
+
+  const Stencil<Real> planes_;
+  const Range cells_;
+  const Room<Real> room_;
+  const Vector<Real> limit_;
+  const Vector<Real> slow_;  // the limit of a cell with the least room
+};
 
 template <class Real>
 HWY_FLATTEN bool flag_fast_cells(const Stencil<Real>& velocity, double limit,
-                                 const RoomWeights& room, Patch patch,
-                                 std::optional<double>& least_room, CellFlags& flags) {
-  constexpr Index kVector = kVectorValues<Real>;
-  const Spread<Real> all;
-  const Index first = patch.cells.begin - 1;
-  const Patch faces{{patch.rows.begin - 1, patch.rows.end}, {first, patch.cells.end}, patch.pitch};
-  const std::optional<double> least_here = std::exchange(least_room, std::nullopt);
+                                 const RoomWeights& room, Patch patch, RowRooms& known,
+                                 CellFlags& flags) {
+  const FaceSearch<Real> search(velocity, limit, room, {patch.cells.begin - 1, patch.cells.end});
+  const RowRooms here = std::exchange(known, {});
   flags = {};
-
-  const double fastest = largest_in(velocity.above, kV, 0, faces);
-  const auto slow_with = [&](double of_cell) {
-    return static_cast<Real>(limit) * static_cast<Real>(of_cell);
-  };
-  if (fastest <= slow_with(room.least)) return false;
-  least_room = least_room_in(velocity.above, room.means[2], room, faces);
-  const Real slow = slow_with(
-      std::min(*least_room, least_here ? *least_here
-                                       : least_room_in(velocity.here, room.means[1], room, faces)));
-  if (fastest <= slow) return false;
-
-  const Room<Real> room_of(room);
   bool any = false;
-  for (Index row = faces.rows.begin; row < faces.rows.end; ++row) {
-    const Real* v = velocity.above.line(kV, row);
-    for (Index i = first & -kLanes<Real>; i < patch.cells.end; i += kLanes<Real>) {
-      const Vector<Real> speed = hn::Abs(load(v + i));
-      if (HWY_LIKELY(hn::AllFalse(LanesOf<Real>(), speed > all(slow)))) continue;
-      const Cells<Real> cells{velocity, row, i};
-      const auto above =
-          speed > all(limit) * hn::Min(room_of(cells, {}), room_of(cells, along(kV)));
-      const auto cell = hn::Iota(LanesOf<Real>(), 0) + all(i);
-      const auto fast = hn::And(above, hn::And(cell >= all(first), cell < all(patch.cells.end)));
-      const bool is_fast = !hn::AllFalse(LanesOf<Real>(), fast);
-      const bool feeds_next =
-          !hn::AllFalse(LanesOf<Real>(), hn::And(fast, cell == all(i | (kVector - 1))));
-#pragma GCC unroll 2
-      for (Index fed = row; fed <= row + 1; ++fed) {
-        const Index number = CellFlags::number_of<Real>(patch.place(fed, i & -kVector));
-        flags.set_if(is_fast, number);
-        flags.set_if(feeds_next, number + 1);
-      }
-      any |= is_fast;
-    }
+  for (Index row = patch.rows.begin - 1; row < patch.rows.end; ++row) {
+    const std::uint64_t vectors = search.in_row(row, here[row + kMargin], known[row + kMargin]);
+    if (vectors == 0) continue;
+    for (const Index fed : {row, row + 1})
+      flags.set_run(CellFlags::number_of<Real>(patch.place(fed, search.first_place())), vectors);
+    any = true;
   }
   return any;
 }
@@ -107,8 +112,8 @@ namespace millrace::inline kernels {
 
 template <class Real>
 bool flag_fast_cells(const Stencil<Real>& velocity, double limit, const RoomWeights& room,
-                     Patch patch, std::optional<double>& least_room, CellFlags& flags) {
-  return MILLRACE_CHOSEN(flag_fast_cells<Real>)(velocity, limit, room, patch, least_room, flags);
+                     Patch patch, RowRooms& known, CellFlags& flags) {
+  return MILLRACE_CHOSEN(flag_fast_cells<Real>)(velocity, limit, room, patch, known, flags);
 }
 MILLRACE_IN_BOTH_PRECISIONS(flag_fast_cells);
 

@@ -1,19 +1,23 @@
 // Finds the cells whose v is too fast for an explicit step.
 #pragma once
 
-#include <optional>
+#include <array>
 
 #include "kernels/flow/implicit.hpp"
 
 namespace millrace::inline kernels {
 
+// Whether some cell in a row may have a room under 1. Few have.
+enum class RowRoom : std::uint8_t { unknown, full, cramped };
+// For each row of a sheet, from the first of its widest margin.
+using RowRooms = std::array<RowRoom, kDeepestTile + 2 * kMargin>;
+
 // Flags wherever an upper face of the patch, or one just behind it, has |v| above `limit` times the
 // room of either of its cells. Returns false if there is none.
 //
-// `least_room` only saves time. It goes in as a lower bound on the rooms of the plane `here`, if
-// one is known, and comes out as that for the plane above.
+// `known` only saves time. It goes in for the plane `here`, and comes out for the plane above.
 template <class Real>
 bool flag_fast_cells(const Stencil<Real>& velocity, double limit, const RoomWeights& room,
-                     Patch patch, std::optional<double>& least_room, CellFlags& flags);
+                     Patch patch, RowRooms& known, CellFlags& flags);
 
 }  // namespace millrace::inline kernels

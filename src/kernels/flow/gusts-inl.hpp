@@ -36,12 +36,15 @@ class Room {
 
   // Of the cells at `shift`.
   HWY_INLINE Vector<Real> operator()(const Cells<Real>& velocity, Shift shift) const {
+    return hn::Min(hn::Max(unclamped(velocity, shift), least_), all(1));
+  }
+  HWY_INLINE Vector<Real> unclamped(const Cells<Real>& velocity, Shift shift) const {
     const auto take = [&](int c, Vector<Real> from) HWY_ATTR {
       const Vector<Real> both = velocity.at(c, shift) + velocity.at(c, shift + along(c));
       return negated_multiply_add(per_two_lengths_[c], hn::Abs(both + twice_means_[shift.y + 1][c]),
                                   from);
     };
-    return hn::Min(hn::Max(take(kW, take(kU, most_)), least_), all(1));
+    return take(kW, take(kU, most_));
   }
 
  private:

@@ -83,6 +83,11 @@ class CellFlags {
   void set_if(bool condition, Index number) {
     words_[number >> 6] |= static_cast<std::uint64_t>(condition) << (number & 63);
   }
+  // Bit n of `run` is for the vector `first` + n.
+  void set_run(Index first, std::uint64_t run) {
+    words_[first >> 6] |= run << (first & 63);
+    words_[(first >> 6) + 1] |= run >> 1 >> (63 - (first & 63));
+  }
   bool has(Index number) const { return (words_[number >> 6] >> (number & 63) & 1) != 0; }
   Index count() const {
     Index count = 0;
@@ -102,7 +107,7 @@ class CellFlags {
   }
 
  private:
-  std::array<std::uint64_t, ceil_div(kOrigin + kSlotVectors, 64)> words_{};
+  std::array<std::uint64_t, ceil_div(kOrigin + kSlotVectors, 64) + 1> words_{};
 };
 
 // The vectors of a plane whose `back` is not the band's. An excess makes it differ, and a few

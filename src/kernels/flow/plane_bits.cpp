@@ -64,7 +64,7 @@ HWY_FLATTEN BitSum<Real> plane_bits(const BasicView<Real>& array, Index j,
     if (box.z.empty() || box.x.empty()) continue;
     const Real* const first = &array(j, box.z.begin, box.x.begin);
     const Index count = box.x.size();
-    if (count > narrow.kWidest)
+    if (count > NarrowBits<Real>::kWidest)
       add_lines(first, array.stride_z, box.z.size(), count, wide);
     else if (box.x.begin < array.box.x.begin)
       narrow.add_before(first + count, array.stride_z, box.z.size(), count);

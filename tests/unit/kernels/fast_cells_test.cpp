@@ -1,0 +1,102 @@
+#include "kernels/flow/fast_cells.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <random>
+
+#include "base/vector_width.hpp"
+
+namespace millrace {
+namespace {
+
+// Planes of random sixteenths, so that a room is exact however it is worked out. What lies beside
+// the cells is not a number.
+template <class Real>
+class RandomPlanes {
+ public:
+  static constexpr Index kPlanes = 6;
+  static constexpr double kLimit = 1;
+  static constexpr RoomWeights kRoom{2, 0.25, {1, 2}, {{{0.25, 0}, {0.25, 0}, {0.25, 0}}}};
+
+  RandomPlanes(Index cells, Index margin)
+      : patch{with_margins({0, 12}, margin), with_margins({0, cells}, margin),
+              round_up(cells + 2 * kMargin + 1, kVectorValues<Real>)} {
+    std::ranges::fill(values_.span(), NAN);
+    std::mt19937 random(cells);
+    std::normal_distribution<> normal;
+    constexpr std::array kSpreads{4, 6, 3};
+    for (Index j = 0; j < kPlanes; ++j)
+      for (int c = 0; c < kComponents; ++c)
+        for (Index k = patch.rows.begin - 1; k <= patch.rows.end; ++k)
+          for (Index i = patch.cells.begin - 1; i <= patch.cells.end; ++i)
+            plane(j).line(c, k)[i] =
+                static_cast<Real>(std::round(kSpreads[c] * normal(random)) / 16);
+  }
+
+  Sheet<Real> plane(Index j) {
+    return scratch_sheet(&values_[j * kComponents * kSlotValues<Real> + patch.pitch], patch.pitch);
+  }
+
+  CellFlags fast_above(Index j) {
+    CellFlags flags;
+    for (Index k = patch.rows.begin - 1; k < patch.rows.end; ++k) {
+      for (Index i = patch.cells.begin - 1; i < patch.cells.end; ++i) {
+        const double limit = kLimit * std::min(room(j, k, i), room(j + 1, k, i));
+        if (std::abs(plane(j + 1).line(kV, k)[i]) <= limit) continue;
+        for (const Index row : {k, k + 1})
+          for (const Index cell : {i, i + 1})
+            flags.set(CellFlags::number_of<Real>(patch.place(row, cell & -kVectorValues<Real>)));
+      }
+    }
+    return flags;
+  }
+
+  const Patch patch;
+
+ private:
+  double room(Index j, Index k, Index i) {
+    const Real *u = plane(j).line(kU, k) + i, *w = plane(j).line(kW, k) + i;
+    return std::clamp(kRoom.most -
+                          kRoom.per_length.u * std::abs((u[0] + u[1]) / 2 + kRoom.means[1].u) -
+                          kRoom.per_length.w * std::abs(w[0] + w[patch.pitch]) / 2,
+                      kRoom.least, 1.0);
+  }
+
+  BufferOf<Real> values_{kPlanes * kComponents * kSlotValues<Real>};
+};
+
+template <class Real>
+void expect_plain_flags(Index cells, Index margin) {
+  RandomPlanes<Real> planes(cells, margin);
+  RowRooms known{};
+  Index flagged = 0;
+  for (Index j = 0; j + 1 < RandomPlanes<Real>::kPlanes; ++j) {
+    CellFlags found;
+    const bool any = flag_fast_cells<Real>({{}, planes.plane(j), planes.plane(j + 1)},
+                                           RandomPlanes<Real>::kLimit, RandomPlanes<Real>::kRoom,
+                                           planes.patch, known, found);
+    const CellFlags expected = planes.fast_above(j);
+    EXPECT_EQ(any, expected.count() > 0);
+    EXPECT_EQ(found.count(), expected.count());
+    EXPECT_EQ((found | expected).count(), expected.count());
+    flagged += expected.count();
+  }
+  EXPECT_GT(flagged, 0);
+}
+
+TEST(FastCells, AreThoseOfAPlainSearchAtAnyVectorWidth) {
+  for (const int bits : {64, 128, 256, 512}) {
+    limit_vector_width(bits);
+    for (const Index cells : {9, 16, 43, 250}) {
+      for (const Index margin : {0, 1, 2}) {
+        SCOPED_TRACE(testing::Message() << bits << " bits, " << cells << " cells, " << margin);
+        expect_plain_flags<float>(cells, margin);
+        expect_plain_flags<double>(cells, margin);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace millrace
