@@ -10,11 +10,16 @@ namespace {
 
 constexpr Index kValuesAtOnce = Index{1} << 19;
 
-// Empty if the part lacks that array.
-Range rows_of(const JoinSource& part, const std::string& array) {
-  for (const ShardRecord& shard : part.shards)
+// Empty if the source lacks that array.
+Range rows_for(const Piece& wanted, const JoinSource& source) {
+  if (source.rows_before) {
+    const auto before = source.rows_before->find(wanted.array);
+    const Index first = before == source.rows_before->end() ? 0 : before->second;
+    return {first + wanted.box.y.begin, first + wanted.box.y.end};
+  }
+  for (const ShardRecord& shard : source.shards)
     for (const Piece& piece : shard.pieces)
-      if (piece.array == array) return piece.box.y;
+      if (piece.array == wanted.array) return piece.box.y;
   return {};
 }
 
@@ -39,9 +44,10 @@ void write_joined_shard(const Home& home, const ProtectTask& task,
   const Payload payload = [&](const std::function<void(ByteView)>& add) {
     result.damage.clear();
     for (const Piece& piece : task.record.pieces) {
+      if (piece.box.empty()) continue;
       Index rows = 0;
       for (const JoinSource& part : task.parts) {
-        const Box box{rows_of(part, piece.array), piece.box.z, piece.box.x};
+        const Box box{rows_for(piece, part), piece.box.z, piece.box.x};
         DatasetReader reader({part.dataset, {}, part.shards}, task.directory, home.key, home.name,
                              home.folder);
         copy_rows(reader, piece.array, box, before_read, add);
@@ -54,8 +60,22 @@ void write_joined_shard(const Home& home, const ProtectTask& task,
   };
   const ShardId id{task.dataset, task.record.rank};
   result.record.checksum = shard_checksum(id, task.record.bytes, payload);
+  if (task.parts.front().rows_before && result.record.checksum != task.record.checksum)
+    fail<Unreadable>("{} has other records for those steps", task.parts.front().dataset.text());
   if (!may_exist(final_path(home.folder, Copy::whole(task.dataset, result.record))))
     write_shard(home.folder, task.dataset, task.record, payload, result.record.checksum);
+}
+
+Bytes keep_manifest(const Home& home, const ProtectTask& task) {
+  const Path path = home.folder / task.dataset.text() / "manifest";
+  const std::string text = may_exist(path) ? read_file(path) : "";
+  Bytes stored(text.begin(), text.end());
+  if (task.only_checks) return stored;
+  if (stored == task.manifest) return {};
+  std::filesystem::create_directory(path.parent_path());
+  write_file_durably(path, task.manifest.value());
+  sync_folder(home.folder);
+  return {};
 }
 
 }  // namespace millrace::inline saving::storage

@@ -1,4 +1,4 @@
-// Writing one shard of a joined dataset, on the worker that is to own it.
+// A worker's part in joining records, and in splitting them again.
 #pragma once
 
 #include "saving/protection_run.hpp"
@@ -12,5 +12,8 @@ inline constexpr Index kReadsOfParts = 2;
 // any damage that was met.
 void write_joined_shard(const Home& home, const ProtectTask& task,
                         const std::function<void(Index bytes)>& before_read, ProtectResult& result);
+
+// Carries out a task that has a `manifest`, and returns what it was to read.
+Bytes keep_manifest(const Home& home, const ProtectTask& task);
 
 }  // namespace millrace::inline saving::storage

@@ -55,15 +55,23 @@ void add_piece(std::vector<Piece>& pieces, Piece piece) {
   }
 }
 
-// The length in y of each array.
-std::map<std::string, Index> lengths_in(const Manifest& part) {
-  std::map<std::string, Index> lengths;
-  for (const ShardRecord& shard : part.shards)
+}  // namespace
+
+RowsByArray lengths_in(const Manifest& records) {
+  RowsByArray lengths;
+  for (const ShardRecord& shard : records.shards)
     for (const Piece& piece : shard.pieces) lengths.try_emplace(piece.array, piece.box.y.end);
   return lengths;
 }
 
-}  // namespace
+JoinSource source_in_joined(const Manifest& joined, const ShardRecord& of_part,
+                            RowsByArray rows_before) {
+  JoinSource source{joined.id, {}, std::move(rows_before)};
+  std::ranges::copy_if(
+      joined.shards, std::back_inserter(source.shards),
+      [&](const ShardRecord& shard) { return meet(shard.pieces, of_part.pieces); });
+  return source;
+}
 
 DatasetId joined_id(const DatasetId& last_part, Index term, Index serial) {
   DatasetId id = last_part;
@@ -78,7 +86,7 @@ std::optional<Index> term_that_joins(const DatasetId& id) {
 
 // Each array is cut as in the part with the most shards, so that no joined shard has many sources.
 JoinPlan::JoinPlan(std::span<const Manifest* const> parts) {
-  std::map<std::string, Index> uncut;
+  RowsByArray uncut;
   for (const Manifest* part : parts) {
     for (const auto& [array, length] : lengths_in(*part)) uncut[array] += length;
     outlines_.push_back(outlines_of(*part));
@@ -130,6 +138,6 @@ std::vector<JoinSource> JoinPlan::sources(Index number,
   return sources;
 }
 
-MILLRACE_JSON(JoinSource, dataset, shards)
+MILLRACE_JSON(JoinSource, dataset, shards, rows_before)
 
 }  // namespace millrace::inline saving

@@ -12,11 +12,22 @@ DatasetId joined_id(const DatasetId& last_part, Index term, Index serial);
 // Nothing for any other dataset.
 std::optional<Index> term_that_joins(const DatasetId& id);
 
-// What one joined shard takes from one part.
+using RowsByArray = std::map<std::string, Index>;
+
+// The length in y of each array.
+RowsByArray lengths_in(const Manifest& records);
+
+// What one joined shard takes from one part, or one shard of a part from the joined dataset.
 struct JoinSource {
   DatasetId dataset;
   std::vector<ShardRecord> shards;
+  // Only where the source is the joined dataset: the rows that come before the part's own.
+  std::optional<RowsByArray> rows_before;
 };
+
+// For writing a part's shard again, with the checksum that it had.
+JoinSource source_in_joined(const Manifest& joined, const ShardRecord& of_part,
+                            RowsByArray rows_before);
 
 // How the joined dataset is cut into shards. The parts may be cut in any ways. Small shards that
 // lie side by side become one, so a dataset has fewer shards each time that it is joined.

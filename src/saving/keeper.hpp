@@ -34,8 +34,11 @@ struct ProtectTask {
   std::optional<Placement> source;  // nothing for a shard that was just written
   Directory directory;
   bool only_checks = false;  // it writes nothing, and any worker can run it
-  // Of a joined dataset's shard, which is first written from these. Its `source` names no place.
+  // Of a shard of records that is first written from these. Its `source` names no place.
   std::vector<JoinSource> parts;
+  // If set, the task concerns no shard, but the dataset's manifest on this node's own disk. It
+  // stores these bytes as that, or with `only_checks` reads it.
+  std::optional<Bytes> manifest;
 };
 
 struct ProtectResult {
@@ -50,6 +53,7 @@ struct ProtectResult {
   std::vector<NodeName> sound;   // checked, or written durably
   std::vector<NodeName> failed;  // out of reach, or damaged or missing and not written again
   bool has_slipped = false;      // this machine computed a wrong fragment, which went nowhere
+  Bytes manifest;                // that the task was to read; empty if the disk has none
 };
 
 // What the job on this machine needs of its link and core. Tasks on large shards make way for it.

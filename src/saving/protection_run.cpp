@@ -487,6 +487,11 @@ ProtectResult run_protection(const Home& home, const ProtectTask& task, const st
   ProtectResult result{task.dataset, task.record};
   double paused = 0;
   try {
+    if (task.manifest) {
+      deadline = start + kDiskPatienceSeconds;
+      result.manifest = keep_manifest(home, task);
+      return result;
+    }
     check_task(home, task);
     ProtectionRun run(home, task, stop, deadline, result);
     task.only_checks ? run.check() : run.run();

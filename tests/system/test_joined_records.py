@@ -1,11 +1,18 @@
 """A running job's records are joined into few datasets, which give the same results."""
 
+import os
+import shutil
+import signal
+
 import xarray as xr
 
-from api import Api
-from cluster import wait_until
+from cluster import family_of, wait_until
 
 FILES = "probes.h5", "planes/x_1.h5", "planes/y_1.h5", "planes/z_1.h5"
+OUTPUT = {"probes": [[1.0, 0.0, 2.9], [2.0, 0.5, 0.1], [3.0, 0.2, 1.7]],
+          "planes": [{"normal": "x", "position": 1.0, "every_time": 0.023},
+                     {"normal": "y", "position": 0.3, "every_steps": 2, "precision": "single"},
+                     {"normal": "z", "position": 2.5, "every_steps": 3}]}
 
 
 def stored(cluster):
@@ -18,11 +25,7 @@ def records(folder):
 
 def test_joined_records_are_few_and_are_those_that_were_recorded(start_cluster, case, tmp_path):
     cluster = start_cluster(workers=4)
-    output = {"probes": [[1.0, 0.0, 2.9], [2.0, 0.5, 0.1], [3.0, 0.2, 1.7]],
-              "planes": [{"normal": "x", "position": 1.0, "every_time": 0.023},
-                         {"normal": "y", "position": 0.3, "every_steps": 2, "precision": "single"},
-                         {"normal": "z", "position": 2.5, "every_steps": 3}]}
-    job = cluster.submit(case(time={"steps": 4, "dt": 0.01}, output=output,
+    job = cluster.submit(case(time={"steps": 4, "dt": 0.01}, output=OUTPUT,
                               checkpoint={"every_steps": 2}, resources={"workers": 4}))
     archive = tmp_path / "archive"
     # Each has the records as their solvers wrote them, on two layouts.
@@ -53,21 +56,31 @@ def test_joined_records_are_few_and_are_those_that_were_recorded(start_cluster, 
     wait_until(lambda: not any(name.startswith(f"records-{job}-") for name in stored(cluster)))
 
 
-def test_records_that_a_backup_may_name_are_not_joined(start_cluster, case):
-    cluster = start_cluster(workers=1)
-    job = cluster.submit(case(time={"steps": 6, "dt": 0.01}, checkpoint={"every_steps": 2},
-                              output={"probes": [[1.0, 0.0, 2.9]]}))
+def test_a_copy_of_a_running_coordinator_gets_back_what_was_joined_since(start_cluster, case,
+                                                                         tmp_path):
+    cluster = start_cluster(workers=4)
+    job = cluster.submit(case(time={"steps": 12, "dt": 0.01}, output=OUTPUT,
+                              checkpoint={"every_steps": 2}, resources={"workers": 4}))
     cluster.wait_for(job)
-    cluster.kill(cluster.nodes(role="coordinator")[0])
-    api = Api.leader(cluster.up())
+    wanted = records(cluster.export(job, tmp_path / "before"))
+    named = stored(cluster)
+    data, pid = cluster.folder / "nodes/coordinator-1", cluster.nodes(role="coordinator")[0]["pid"]
+    for each in family_of(pid):
+        os.kill(each, signal.SIGSTOP)
+    shutil.copytree(data, tmp_path / "copy", ignore=shutil.ignore_patterns("*.sock*"))
+    for each in family_of(pid):
+        os.kill(each, signal.SIGCONT)
 
-    def listed():
-        held = api.post(f"/v1/jobs/{job}/hold")[1]
-        api.post(f"/v1/jobs/{job}/hold", {"hold": held["hold"], "release": True})
-        return held["records"]
-
-    cluster.wait_for(job)
-    backed_up = listed()
-    cluster.command("extend", job, "--steps", 10**7)
-    wait_until(lambda: any(dataset["attempt"] > 10**9 for dataset in listed()))
-    assert backed_up and listed()[:len(backed_up)] == backed_up
+    cluster.command("extend", job, "--steps", 100_000)
+    wait_until(lambda: not named & stored(cluster))
+    cluster.down()
+    shutil.rmtree(data)
+    shutil.copytree(tmp_path / "copy", data)
+    shutil.rmtree(cluster.folder / "nodes/worker-1/storage")
+    cluster.up().command("status", job, status=None)
+    cluster.command("cluster", "accept-loss")
+    cluster.command("cancel", job)
+    cluster.command("archive", job, "--out", tmp_path / "after", "--keep")
+    found = records(next((tmp_path / "after").iterdir()))
+    assert all(one.equals(other) for one, other in zip(found, wanted))
+    wait_until(lambda: stored(cluster) <= named)

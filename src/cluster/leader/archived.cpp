@@ -1,6 +1,8 @@
 #include "cluster/leader/archived.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/join_manifests.hpp"
+#include "cluster/leader/data/splits.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/state/events.hpp"
 #include "saving/rebuilding.hpp"
@@ -36,7 +38,32 @@ void ArchivedSince::note_presence(const Cluster& cluster, const WorkerInfo& info
 
 void ArchivedSince::note_call(Cluster& cluster, const Heartbeat& heartbeat) {
   note_presence(cluster, heartbeat.info);
-  if (heartbeat.inventory) check_stored_words(cluster, heartbeat);
+  if (!heartbeat.inventory) return;
+  check_stored_words(cluster, heartbeat);
+  note_joined(heartbeat);
+}
+
+void ArchivedSince::note_joined(const Heartbeat& heartbeat) {
+  if (Caller* const caller = find(heard_, std::pair(heartbeat.info.name, heartbeat.info.disk_id))) {
+    caller->joined = *heartbeat.inventory;
+    std::erase_if(caller->joined, [](const DatasetId& id) { return !term_that_joins(id); });
+  }
+}
+
+// Of a job's earliest records. They would be the first part of any join, so the owner of their
+// first shard would have its manifest.
+bool ArchivedSince::may_have_been_joined(Cluster& cluster, const Dataset& records) {
+  const NodeName witness = witness_of(records.next);
+  if (!witness.empty() && !lacked_by_.at(records.id()).contains(witness) &&
+      cluster.workers.contains(witness) && !cluster.workers.at(witness).up())
+    return true;
+  for (const auto& [who, caller] : heard_)
+    for (const DatasetId& id : caller.joined)
+      if (may_hold(cluster, id, records) && awaits_manifest(cluster, id, who.first)) {
+        note_splitting(cluster, id.job);
+        return true;
+      }
+  return !joins_with(cluster, records).empty();
 }
 
 void ArchivedSince::check_stored_words(Cluster& cluster, const Heartbeat& heartbeat) {
@@ -73,6 +100,7 @@ void ArchivedSince::hear(const Cluster& cluster, const Heartbeat& heartbeat) {
   const Caller first_call{heartbeat.info.boot_id, cluster.date};
   Caller& caller = heard_.try_emplace({name, heartbeat.info.disk_id}, first_call).first->second;
   if (std::exchange(caller.has_testified, true)) return;
+  note_joined(heartbeat);
   const std::set<DatasetId> held(heartbeat.inventory->begin(), heartbeat.inventory->end());
   const Worker* const known = find(cluster.workers, name);
   const bool has_its_disk = known != nullptr && known->info().disk_id == heartbeat.info.disk_id;
@@ -86,7 +114,7 @@ void ArchivedSince::hear(const Cluster& cluster, const Heartbeat& heartbeat) {
   }
 }
 
-void ArchivedSince::store_deleters(Cluster& cluster, Index era) {
+void ArchivedSince::store_deleters(Cluster& cluster) {
   std::erase_if(heard_, [&](const auto& entry) {
     const bool is_silent =
         cluster.date - entry.second.date > kSilentPeriods * heartbeat_seconds(cluster);
@@ -97,18 +125,19 @@ void ArchivedSince::store_deleters(Cluster& cluster, Index era) {
     std::set<NodeName> deleters = dataset.next.deleters;
     if (const std::set<NodeName>* const heard = find(deleted_by_, id))
       deleters.insert(heard->begin(), heard->end());
-    if (moved_.contains(id) && std::exchange(dataset.next.moved_in_era, era) != era)
+    if (moved_.contains(id) && std::exchange(dataset.next.moved_in_era, cluster.era) != cluster.era)
       cluster.touch(id);
-    if (dataset.next.moved_in_era == era) deleters.clear();
+    if (dataset.next.moved_in_era == cluster.era) deleters.clear();
     if (!deleters.empty()) with_deleters_.value().insert(id);
     if (std::exchange(dataset.next.deleters, deleters) != deleters) cluster.touch(id);
   }
   deleted_by_.clear();
 }
 
-void ArchivedSince::give_up(Cluster& cluster, Index era) {
-  if (!std::exchange(has_news_, false)) return;
-  store_deleters(cluster, era);
+void ArchivedSince::give_up(Cluster& cluster) {
+  if (!std::exchange(has_news_, false) && cluster.now < next_look_) return;
+  next_look_ = std::numeric_limits<double>::infinity();
+  store_deleters(cluster);
   for (auto& [job_id, job] : cluster.jobs) {
     for (const DatasetKind kind : {DatasetKind::save, DatasetKind::records}) {
       for (const DatasetId& id : kept_datasets(cluster, job_id, kind)) {
@@ -116,6 +145,10 @@ void ArchivedSince::give_up(Cluster& cluster, Index era) {
         if (!was_deleted(id, dataset.next)) {
           if (kind == DatasetKind::records) break;  // or their series would have a gap
           continue;
+        }
+        if (kind == DatasetKind::records && may_have_been_joined(cluster, dataset)) {
+          next_look_ = cluster.now + heartbeat_seconds(cluster);
+          break;
         }
         dataset.next.kept = false;
         cluster.touch(id);

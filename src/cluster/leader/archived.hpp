@@ -22,18 +22,21 @@ class ArchivedSince {
   // Of a worker that has obeyed records that the cluster lacks.
   void hear(const Cluster& cluster, const Heartbeat& heartbeat);
   // While the loss of those records stands accepted, which began that era.
-  void give_up(Cluster& cluster, Index era);
+  void give_up(Cluster& cluster);
 
  private:
   struct Caller {
     std::string boot_id;
     double date = 0;  // of its last call
     bool has_testified = false;
+    std::vector<DatasetId> joined;  // the joined datasets in its last inventory
   };
 
   void retract(const NodeName& name);
   void check_stored_words(Cluster& cluster, const Heartbeat& heartbeat);
-  void store_deleters(Cluster& cluster, Index era);
+  void store_deleters(Cluster& cluster);
+  void note_joined(const Heartbeat& heartbeat);
+  bool may_have_been_joined(Cluster& cluster, const Dataset& records);
   bool was_deleted(const DatasetId& id, const DatasetRecord& record) const;
 
   std::map<std::pair<NodeName, std::string>, Caller> heard_;  // by name and disk
@@ -42,6 +45,7 @@ class ArchivedSince {
   std::optional<std::set<DatasetId>> with_deleters_;          // nothing until the first inventory
   std::set<DatasetId> moved_;  // to a worker that the records do not name
   bool has_news_ = false;
+  double next_look_ = std::numeric_limits<double>::infinity();  // even without news
 };
 
 }  // namespace millrace::leader

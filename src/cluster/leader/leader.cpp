@@ -243,7 +243,7 @@ void Leader::State::take_heartbeat(Heartbeat heartbeat) {
   for (const AttemptReport& report : heartbeat.ranks) take_report(cluster, worker, report);
   if (heartbeat.term == cluster.term)
     for (const RepairReport& report : heartbeat.repairs)
-      if (!take_joined_shard(cluster, worker, report)) repairer.take_report(worker, report);
+      if (!take_join_report(cluster, worker, report)) repairer.take_report(worker, report);
   take_losses(cluster, worker, heartbeat.losses);
   take_listings(cluster, worker, heartbeat.listings);
   if (heartbeat.inventory) take_inventory(cluster, worker, std::move(*heartbeat.inventory));

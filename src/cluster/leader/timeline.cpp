@@ -1,6 +1,7 @@
 #include "cluster/leader/timeline.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/splits.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/roster.hpp"
@@ -26,7 +27,7 @@ void Timeline::load(const StoredState& stored, Records records) {
   if (past_.size() == kMostTermsRemembered) past_.erase(past_.begin());
   past_.push_back(written_);
   durable_ = written_;
-  era_ = latest_era_ = written_.era;
+  cluster_.era = latest_era_ = written_.era;
   is_damaged_ = !stored.is_complete;
   for (const std::string& key : {kMarkKey, kPastKey, std::string(kLedgerKey),
                                  std::string(kRosterKey), std::string(kRosterChangesKey)})
@@ -39,7 +40,6 @@ void Timeline::load(const StoredState& stored, Records records) {
   // The workers' folders may have gone back with it, and then none knows of the later jobs.
   if (records == Records::copied) skip_job_ids();
   // A backup may have been made just now. Each witness must get a mark that shows it to be old.
-  cluster_.ledger.term_after_outage = cluster_.term;
   cluster_.touch(Singleton::ledger);
   // Even records that name no worker may have been copied before the first one joined.
   expected_ = std::max<Index>(expected_, 1);
@@ -47,7 +47,7 @@ void Timeline::load(const StoredState& stored, Records records) {
 
 void Timeline::stamp(Batch& batch) {
   if (written_ == past_.back()) batch.records[kPastKey] = pack(past_);
-  written_ = {era_, written_.commit + 1, cluster_.author, cluster_.ledger.next_job};
+  written_ = {cluster_.era, written_.commit + 1, cluster_.author, cluster_.ledger.next_job};
   batch.records[kMarkKey] = pack(written_);
 }
 
@@ -66,17 +66,17 @@ Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
   archived_.note_call(cluster_, heartbeat);
   if (!heartbeat.testimony) return Standing::current;
   const Mark& mark = heartbeat.testimony->mark;
-  if (mark.era < era_) {
+  if (mark.era < cluster_.era) {
     expect_back(cluster_, heartbeat.info);
     archived_.hear(cluster_, heartbeat);
-    if (!is_behind()) archived_.give_up(cluster_, era_);
+    if (!is_behind()) archived_.give_up(cluster_);
     return Standing::abandoned;
   }
-  if (mark.era == era_ && heartbeat.term <= cluster_.term && has_passed(mark)) {
+  if (mark.era == cluster_.era && heartbeat.term <= cluster_.term && has_passed(mark)) {
     if (is_behind())
       expect_back(cluster_, heartbeat.info);
     else
-      archived_.give_up(cluster_, era_);
+      archived_.give_up(cluster_);
     return Standing::current;
   }
 
@@ -118,7 +118,7 @@ std::string Timeline::complaint() const {
 void Timeline::skip_job_ids() {
   Index& next = cluster_.ledger.next_job;
   const Index known = std::max(latest_job_, next == skipped_to_ ? 0 : next);
-  const Index block = std::max(era_, (known + kJobsInAnEra / 2) / kJobsInAnEra + 1) +
+  const Index block = std::max(cluster_.era, (known + kJobsInAnEra / 2) / kJobsInAnEra + 1) +
                       cluster_.author % kBlocksToChooseFrom;
   next = skipped_to_ = std::max(next, block * kJobsInAnEra + 1);
   cluster_.touch(Singleton::ledger);
@@ -130,11 +130,13 @@ bool Timeline::accept_loss() {
   roll_call_ = {};
   if (!is_behind()) return was_waiting;
   cluster_.notes.emplace_back("the administrator has accepted the loss of the newer records");
-  era_ = ++latest_era_;
+  cluster_.era = ++latest_era_;
   ahead_.clear();
   if (std::exchange(is_damaged_, false)) cluster_.touch(Singleton::roster);
-  for (auto& [id, job] : cluster_.jobs)
+  for (auto& [id, job] : cluster_.jobs) {
     if (job.run) fail_attempt(cluster_, job, "the cluster went back to older records");
+    note_splitting(cluster_, id);
+  }
   // Each worker is recalled before it is given anything.
   for (auto& [name, worker] : cluster_.workers) worker.claim.reset();
   // The number of a forgotten job or attempt must not come to mean another.
@@ -147,16 +149,20 @@ bool Timeline::accept_loss() {
     }
   }
   skip_job_ids();
-  archived_.give_up(cluster_, era_);
+  archived_.give_up(cluster_);
   return true;
 }
 
 std::optional<Errands> Timeline::recall(std::span<const DatasetId> inventory) const {
-  if (durable_.era != era_) return std::nullopt;
+  if (durable_.era != cluster_.era) return std::nullopt;
   Errands errands;
-  for (const DatasetId& id : inventory)
-    if (!cluster_.datasets.contains(id) && !cluster_.lost_datasets.contains(id))
+  for (const DatasetId& id : inventory) {
+    if (term_that_joins(id) > cluster_.term && cluster_.ledger.lost_joins.insert(id).second)
+      cluster_.touch(Singleton::ledger);
+    if (!cluster_.datasets.contains(id) && !cluster_.lost_datasets.contains(id) &&
+        !may_hold_missing_records(cluster_, id))
       errands.dead.push_back(id);
+  }
   return errands;
 }
 

@@ -49,8 +49,8 @@ class Timeline {
   // On the administrator's word: goes on from these records, and gives up whatever is newer.
   // Returns false if nothing was amiss.
   bool accept_loss();
-  // For an abandoned worker: to end its solver and delete all that the records do not name.
-  // Nothing until the word is durable.
+  // For an abandoned worker: to end its solver and delete all that the records do not name, but
+  // for joined datasets that may hold what they do name. Nothing until the word is durable.
   std::optional<Errands> recall(std::span<const DatasetId> inventory) const;
 
  private:
@@ -59,7 +59,6 @@ class Timeline {
 
   Cluster& cluster_;
   bool is_damaged_ = false;
-  Index era_ = 0;
   Mark written_;
   Mark durable_;
   std::vector<Mark> past_;  // the last mark of each recent term that committed anything

@@ -76,6 +76,16 @@ ProtectResult Machines::protect(Machine& owner, const ProtectTask& task) {
     result.culprit = node;
   };
   if (owner.hung_until > now_) return fail_on(owner.info.name, ": its disk hangs"), result;
+  if (task.manifest) {
+    const CopyId file{task.dataset, Rank(-1)};
+    if (task.only_checks) {
+      if (owner.disk.contains(file)) result.manifest = manifests_.at(task.dataset);
+    } else {
+      manifests_[task.dataset] = *task.manifest;
+      owner.inventory_changed |= owner.disk.insert(file).second;
+    }
+    return result;
+  }
   Index joined = 0;
   for (const JoinSource& part : task.parts)
     for (const ShardRecord& shard : part.shards) {

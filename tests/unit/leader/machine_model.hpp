@@ -182,6 +182,7 @@ class Machines {
   Store& store_;
   double now_ = 0;
   Index boots_ = 0;
+  std::map<DatasetId, Bytes> manifests_;  // a disk has one as a copy of rank -1
   std::set<Step> blown_up_by_errors_;
   std::map<AttemptId, std::shared_ptr<Team>> teams_;
 };

@@ -165,7 +165,7 @@ std::optional<Heartbeat> Machines::heartbeat(Machine& machine) {
   for (const DatasetId& id : machine.to_list) {
     Listing& listing = beat.listings.emplace_back(Listing{id});
     for (const CopyId& copy : machine.disk)
-      if (copy.dataset == id)
+      if (copy.dataset == id && copy.rank >= Rank(0))
         listing.copies.emplace_back(
             copy.rank, CopyKind{std::max<Index>(copy.data_fragments, 1), copy.fragment});
   }

@@ -101,7 +101,10 @@ void Store::apply(const Batch& batch) {
                                      &ShardRecord::checksum, &ShardRecord::checksum),
               "{} has got other contents", record.manifest.id.text());
     if (record.kept) kept.insert(record.manifest.id);
-    check_commit(*this, manifests[key] = record.manifest, old.empty(), !record.user.empty());
+    // Restored records lack the later rows of a joined dataset that they take up only to split it.
+    const bool is_to_be_split = record.first_part && record.replaces.empty() && !record.kept;
+    check_commit(*this, manifests[key] = record.manifest, old.empty() && !is_to_be_split,
+                 !record.user.empty());
   }
 }
 

@@ -48,7 +48,8 @@ bool is_dead(const Cluster& cluster, const DatasetId& id, const Worker& worker) 
     return id.attempt.value <= cluster.term && !cluster.uploads.contains(id.job);
   if (const std::optional<Index> term = term_that_joins(id)) {
     const Join* const join = find(cluster.joins, id.job);
-    return *term <= cluster.term && (join == nullptr || join->id() != id);
+    return (*term <= cluster.term || cluster.ledger.lost_joins.contains(id)) &&
+           (join == nullptr || join->id() != id) && !may_hold_missing_records(cluster, id);
   }
 
   const Job* const job = find(cluster.jobs, id.job);
@@ -132,20 +133,20 @@ Dataset& add_dataset(Cluster& cluster, DatasetRecord record) {
   dataset.next = std::move(record);
   dataset.next.checked = cluster.steady_date();
   dataset.next.lists_former_holders = true;
-  dataset.next.first_term = cluster.term;
+  dataset.next.era = cluster.era;
   dataset.written_at = cluster.now;
   return dataset;
 }
 
 void adopt(Cluster& cluster, DatasetRecord record) {
   const double checked = record.checked;
-  const Index first_term = record.first_term;
+  const Index era = record.era;
   if (!record.lists_former_holders)
     for (const auto& [name, worker] : cluster.workers)
       if (worker.record.down) record.copies.add_former_holder(name);
   Dataset& dataset = add_dataset(cluster, std::move(record));
   dataset.next.checked = checked;
-  dataset.next.first_term = first_term;
+  dataset.next.era = era;
   dataset.written_at = kLongAgo;
   on_durable(cluster, dataset, std::make_shared<const DatasetRecord>(dataset.next));
   for (const NodeName& node : dataset.nodes.names())
@@ -209,6 +210,33 @@ std::vector<DatasetId> without_replaced(const Cluster& cluster, std::vector<Data
   return ids;
 }
 
+std::vector<DatasetId> missing_records(const Cluster& cluster, const JobId& job) {
+  if (cluster.era == 0) return {};
+  std::vector<DatasetId> ids = kept_datasets(cluster, job, DatasetKind::records);
+  std::erase_if(ids, [&](auto& id) { return cluster.datasets.at(id).durable->era == cluster.era; });
+  return ids;
+}
+
+Step first_part_of(const DatasetRecord& records) {
+  return records.first_part.value_or(records.manifest.id.step);
+}
+
+bool may_hold(const Cluster& cluster, const DatasetId& joined, const Dataset& part) {
+  if (!term_that_joins(joined) || joined.job != part.id().job || joined.step < part.id().step)
+    return false;
+  if (const Dataset* const known = find(cluster.datasets, joined))
+    return known != &part && first_part_of(known->next) <= first_part_of(part.next);
+  const Step* const first = find(cluster.first_parts, joined);
+  return first == nullptr || *first <= first_part_of(part.next);
+}
+
+bool may_hold_missing_records(const Cluster& cluster, const DatasetId& id) {
+  return term_that_joins(id) &&
+         std::ranges::any_of(missing_records(cluster, id.job), [&](const DatasetId& part) {
+           return may_hold(cluster, id, cluster.datasets.at(part));
+         });
+}
+
 const std::optional<DatasetId>& beginning(const JobRecord& record) {
   return record.progress.save ? record.progress.save : record.spec->start;
 }
@@ -232,6 +260,7 @@ void collect_garbage(Cluster& cluster) {
     std::erase_if(dataset->holds, [&](const auto& hold) { return hold.second < cluster.now; });
     if (!dataset->holds.empty() || !dataset->durable) return false;
     if (is_needed(cluster, id, *dataset)) return true;
+    if (may_hold_missing_records(cluster, id)) return false;
     dataset->deleted = true;
     cancel_repairs(cluster, *dataset);
     cluster.touch(id);
@@ -344,6 +373,10 @@ void doubt_copies(const Cluster& cluster, Dataset& dataset, const NodeName& node
 void doubt_all_copies(Cluster& cluster, const NodeName& node) {
   for (auto& [id, dataset] : cluster.datasets)
     if (!dataset.deleted) doubt_copies(cluster, dataset, node);
+}
+
+Index depth_of(const Placement& placement) {
+  return std::ssize(placement.holders) + 1 - std::max<Index>(placement.data_fragments, 1);
 }
 
 bool has_copy(const Placement& placement, const NodeName& node) {

@@ -29,6 +29,15 @@ std::vector<DatasetId> kept_datasets(const Cluster& cluster, const JobId& job, D
 // Leaves out the parts of any joined dataset that is among them.
 std::vector<DatasetId> without_replaced(const Cluster& cluster, std::vector<DatasetId> ids);
 
+// Those of a job's records whose files have not been found since the coordinators' records last
+// went back in time, by step.
+std::vector<DatasetId> missing_records(const Cluster& cluster, const JobId& job);
+// The step of the earliest save whose records are among these.
+Step first_part_of(const DatasetRecord& records);
+// False for an id that is not of joined records, or that is known not to span the part's steps.
+bool may_hold(const Cluster& cluster, const DatasetId& joined, const Dataset& part);
+bool may_hold_missing_records(const Cluster& cluster, const DatasetId& id);
+
 // What an attempt of `record` would begin at, if not the case's built-in start.
 const std::optional<DatasetId>& beginning(const JobRecord& record);
 
@@ -67,6 +76,8 @@ bool is_lost(const Cluster& cluster, const DatasetRecord& record, const ShardRec
 void doubt_copies(const Cluster& cluster, Dataset& dataset, const NodeName& node);
 void doubt_all_copies(Cluster& cluster, const NodeName& node);
 
+// The workers that can be lost while every place has a sound copy.
+Index depth_of(const Placement& placement);
 bool has_copy(const Placement& placement, const NodeName& node);
 bool has_copy(const Manifest& manifest, const NodeName& node);
 // The shards of which `next` gives the node a copy.

@@ -1,16 +1,14 @@
 #include "cluster/leader/data/joins.hpp"
 
-#include <cmath>
-#include <numeric>
-
 #include "analysis/records/records.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/fallback.hpp"
+#include "cluster/leader/data/join_manifests.hpp"
 #include "cluster/leader/data/kept_copies.hpp"
+#include "cluster/leader/data/rewrites.hpp"
 #include "cluster/leader/data/save_points.hpp"
-#include "cluster/leader/machines/disks.hpp"
+#include "cluster/leader/data/splits.hpp"
 #include "cluster/leader/machines/health.hpp"
-#include "saving/rebuilding.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -20,10 +18,6 @@ constexpr Index kMostParts = 64;
 // A join is at least this many times its largest part, which bounds how often a byte is rewritten.
 constexpr Index kLeastGrowth = 3;
 constexpr Index kMostShardBytes = Index{1} << 30;
-constexpr Index kRoomForAByte = 8;  // on a disk, for each byte of a shard, beyond the next save
-constexpr Index kMostTries = 4;     // of one shard
-constexpr Index kMostBegunInRound = 256;
-constexpr std::size_t kMostTasksOfAWorker = 2;
 constexpr const char* kJoinsHold = "join";
 
 using Parts = std::vector<const Manifest*>;
@@ -35,11 +29,6 @@ struct Candidate {
   Index bytes = 0;
   Index largest_shard = 0;
 };
-
-// A backup would know nothing of a dataset that had taken this one's place.
-bool may_be_in_a_backup(const Cluster& cluster, const Dataset& dataset) {
-  return dataset.next.first_term < cluster.ledger.term_after_outage;
-}
 
 RecordsIndex index_of(const Manifest& records) {
   return RecordsIndex::decoded(records.header.scalars.at("records"));
@@ -56,7 +45,7 @@ Candidate candidate_of(const Cluster& cluster, const Job& job, const Dataset& da
   try {
     RecordsIndex index = index_of(*candidate.manifest);
     index.instants = 0;
-    if (!index.depends_on_layout() && !may_be_in_a_backup(cluster, dataset))
+    if (!index.depends_on_layout() && dataset.next.era == cluster.era)
       candidate.contents = std::move(index);
   } catch (const std::exception&) {
     return candidate;  // a pack may bring any header, and an export will say what is wrong with it
@@ -66,11 +55,6 @@ Candidate candidate_of(const Cluster& cluster, const Job& job, const Dataset& da
     candidate.largest_shard = std::max(candidate.largest_shard, shard.bytes);
   }
   return candidate;
-}
-
-// The largest shard that the worker can own, with its share of the others' fragments.
-Index room_for_a_shard(const Job& job, const Worker& worker) {
-  return (usable_bytes(worker) - job.run->estimate.save_disk_bytes) / kRoomForAByte;
 }
 
 Index most_shard_bytes(const Job& job) {
@@ -112,7 +96,7 @@ void begin_join(Cluster& cluster, Job& job) {
   if (std::exchange(job.joins_as_of, saved) == saved) return;
   const Parts parts = choose_parts(cluster, job);
   if (parts.empty()) return;
-  Join join{.plan = JoinPlan(parts), .began = cluster.steady_date()};
+  Join join{{.began = cluster.steady_date()}, JoinPlan(parts)};
   RecordsIndex index = index_of(*parts.back());
   index.instants = 0;
   for (const Manifest* part : parts) {
@@ -124,13 +108,16 @@ void begin_join(Cluster& cluster, Job& job) {
   manifest.header.scalars["records"] = index.encoded();
   manifest.shards.resize(join.plan.size());
   join.record.release = cluster.datasets.at(parts.back()->id).next.release;
+  const DatasetRecord& first = cluster.datasets.at(parts.front()->id).next;
+  join.record.first_part = first_part_of(first);
+  join.record.witnesses = first.witnesses;
+  join.record.witnesses.insert(witness_of(first));
   for (Index number = 0; number < join.plan.size(); ++number) join.to_begin.push_back(number);
   cluster.joins.emplace(job.id, std::move(join));
 }
 
 void give_up(Cluster& cluster, const Join& join) {
-  for (const auto& [number, task] : join.tasks)
-    cluster.workers.at(task.first).repairs.erase(task.second);
+  call_off(cluster, join);
   if (Dataset* const dataset = find(cluster.datasets, join.id())) {
     dataset->holds.erase(kJoinsHold);
     cluster.loose.insert(join.id());
@@ -148,90 +135,13 @@ Parts parts_of(const Cluster& cluster, const Join& join) {
   return parts;
 }
 
-// One that holds some of the sources if it can be, and another with each try and each join.
-Worker* choose_owner(Cluster& cluster, const Job& job, const ProtectTask& task, Index turn) {
-  const std::vector<ShardRecord>& near = task.parts.back().shards;
-  const Index count = std::ssize(near), others = std::ssize(cluster.storage);
-  const Index first = task.dataset.attempt.value + task.record.rank.value + turn;
-  for (Index n = turn < count ? 0 : count; n < count + others; ++n) {
-    Worker* const worker =
-        find(cluster.workers, n < count ? near[(first + n) % count].placement.owner
-                                        : cluster.storage[(first + n) % others].name);
-    if (worker != nullptr && worker->up() && !worker->record.drained && !is_full(*worker) &&
-        room_for_a_shard(job, *worker) >= task.record.bytes)
-      return worker;
-  }
-  return nullptr;
-}
-
-// False if the join cannot be made.
-bool begin_shards(Cluster& cluster, const Job& job, Join& join, const Parts& parts) {
-  std::vector<NodeName> owners;
-  std::vector<ProtectTask*> tasks;
-  for (Index left = std::min(std::ssize(join.to_begin), kMostBegunInRound); left > 0; --left) {
-    const Index number = join.to_begin.front();
-    join.to_begin.pop_front();
-    ProtectTask task{.dataset = join.id(),
-                     .record = join.plan.shard(number),
-                     .source = Placement{},
-                     .parts = join.plan.sources(number, parts)};
-    Index& tries = join.tries[number];
-    if (task.parts.empty() || tries == kMostTries) return false;
-    Worker* const owner = choose_owner(cluster, job, task, tries);
-    if (owner == nullptr) return false;
-    if (owner->repairs.size() >= kMostTasksOfAWorker) {
-      join.to_begin.push_back(number);
-      continue;
-    }
-    ++tries;
-    const Index id = ++cluster.serial;
-    join.tasks[number] = {owner->name(), id};
-    tasks.push_back(&(owner->repairs[id] = {id, std::move(task)}).task);
-    owners.push_back(owner->name());
-    cluster.to_order.insert(owner->name());
-  }
-  if (tasks.empty()) return true;
-  auto task = tasks.begin();
-  for (Placement& placement : place_shards(owners, cluster.storage, up_nodes(cluster))) {
-    Directory& directory = (*task)->directory;
-    add_addresses(cluster, placement, directory);
-    for (const JoinSource& part : (*task)->parts)
-      for (const ShardRecord& shard : part.shards)
-        add_addresses(cluster, shard.placement, directory);
-    (*task++)->record.placement = std::move(placement);
-  }
-  return true;
-}
-
-// A worker that is shown as drained may have been turned off, so no new manifest may name it.
-bool names_a_leaver(const Cluster& cluster, const Placement& placement) {
-  return std::ranges::any_of(nodes_of(placement), [&](const NodeName& name) {
-    const Worker* const worker = find(cluster.workers, name);
-    return worker == nullptr || worker->record.drained;
-  });
-}
-
-void call_off_lost_tasks(Cluster& cluster, Join& join) {
-  std::erase_if(join.tasks, [&](const auto& entry) {
-    Worker& owner = cluster.workers.at(entry.second.first);
-    if (owner.up() && !owner.record.drained && !owner.is_hung) return false;
-    owner.repairs.erase(entry.second.second);
-    join.to_begin.push_back(entry.first);
-    return true;
-  });
-}
-
 void commit_if_made(Cluster& cluster, Join& join) {
-  if (!join.tasks.empty() || !join.to_begin.empty()) return;
-  for (const ShardRecord& shard : join.record.manifest.shards)
-    if (names_a_leaver(cluster, shard.placement)) join.to_begin.push_back(shard.rank.value);
-  if (!join.to_begin.empty()) return;
-  DatasetRecord record = join.record;
-  join.record.manifest.shards = {};
-  discount_restarted(cluster, record, std::nextafter(join.began, kLongAgo));
-  add_dataset(cluster, std::move(record)).holds[kJoinsHold] =
+  std::optional<DatasetRecord> made = take_if_made(cluster, join);
+  if (!made) return;
+  add_dataset(cluster, std::move(*made)).holds[kJoinsHold] =
       std::numeric_limits<double>::infinity();
   cluster.touch(join.id());
+  spread_manifest(cluster, cluster.datasets.at(join.id()));
 }
 
 // False if it is to be given up. It must never take the room that a save needs.
@@ -243,8 +153,10 @@ bool drive(Cluster& cluster, const Job* job, Join& join) {
   if (parts.empty()) return false;
   if (const Dataset* const made = find(cluster.datasets, join.id())) return !is_unreadable(*made);
   call_off_lost_tasks(cluster, join);
-  commit_if_made(cluster, join);
-  return !job->run || begin_shards(cluster, *job, join, parts);
+  return !job->run || begin_shards(cluster, *job, join, [&](Index number) {
+    return ProtectTask{.record = join.plan.shard(number),
+                       .parts = join.plan.sources(number, parts)};
+  });
 }
 
 // Only once it is durable that another dataset is kept in their place.
@@ -291,25 +203,21 @@ void tend_joins(Cluster& cluster) {
     if (job.run && job.durable && !job.is_rebuild() && !cluster.joins.contains(id) &&
         job.durable->progress.save == job.progress().save)
       begin_join(cluster, job);
+  tend_join_manifests(cluster);
+  tend_splits(cluster);
 }
 
-bool take_joined_shard(Cluster& cluster, Worker& worker, const RepairReport& report) {
+bool take_join_report(Cluster& cluster, Worker& worker, const RepairReport& report) {
   const Repair* const repair = find(worker.repairs, report.id);
-  if (repair == nullptr || repair->task.parts.empty()) return false;
-  Join& join = cluster.joins.at(repair->task.dataset.job);
-  ShardRecord shard = repair->task.record;
-  const Index number = shard.rank.value;
-  worker.repairs.erase(report.id);
-  join.tasks.erase(number);
-  take_damage(cluster, report.result.damage);
-  if (report.result.error.empty()) {
-    shard.checksum = report.result.record.checksum;
-    join.record.manifest.shards[number] = std::move(shard);
-    commit_if_made(cluster, join);
+  if (repair == nullptr || (repair->task.parts.empty() && !repair->task.manifest)) return false;
+  const DatasetId id = repair->task.dataset;
+  if (repair->task.manifest) {
+    take_manifest_report(cluster, worker, report);
+  } else if (cluster.splits.contains(id)) {
+    take_rewritten_shard(cluster, cluster.splits.at(id).rewrite.value(), worker, report);
   } else {
-    cluster.notes.push_back(fmt::format("{} could not join shard {} of {}: {}", worker.name(),
-                                        number, join.id().text(), report.result.error));
-    join.to_begin.push_back(number);
+    take_rewritten_shard(cluster, cluster.joins.at(id.job), worker, report);
+    commit_if_made(cluster, cluster.joins.at(id.job));
   }
   return true;
 }
@@ -318,7 +226,8 @@ void adopt_join(Cluster& cluster, Job& job) {
   const Join* const join = find(cluster.joins, job.id);
   Dataset* const joined = join != nullptr ? find_committed(cluster, join->id()) : nullptr;
   if (joined == nullptr || !joined->protection || parts_of(cluster, *join).empty() ||
-      is_being_fetched_in_parts(job) || !is_as_safe_as_its_parts(cluster, *joined))
+      is_being_fetched_in_parts(job) || !is_manifest_spread(cluster, *joined) ||
+      !is_as_safe_as_its_parts(cluster, *joined))
     return;
   if (cluster.ledger.keep && job.keeping.written_join != joined->id()) {
     if (joins_wait_for_target(cluster, job)) return;

@@ -3,7 +3,7 @@
 //
 // A joined dataset is first committed without being kept, and is repaired like any other. It takes
 // its parts' place together with a save, once it is as safe as they are. So whatever lists a job's
-// data by its save, such as a pack in parts or a coordinator's backup, never sees the change.
+// data by its save, such as a pack in parts, never sees the change.
 // If the cluster keeps copies, it must also have been written to the target, unless that has
 // fallen far behind.
 #pragma once
@@ -12,11 +12,12 @@
 
 namespace millrace::leader {
 
-// Begins, drives and gives up joins, and lets go of the parts of those that are done.
+// Begins, drives and gives up joins, and lets go of the parts of those that are done. Also tends
+// their manifests on the workers, and any splits.
 void tend_joins(Cluster& cluster);
 
 // False if the report is of a repair.
-bool take_joined_shard(Cluster& cluster, Worker& worker, const RepairReport& report);
+bool take_join_report(Cluster& cluster, Worker& worker, const RepairReport& report);
 
 // For a job that is committing a save.
 void adopt_join(Cluster& cluster, Job& job);

@@ -66,6 +66,9 @@ class Holding {
       throw BadInput("this request has made a hold already, which has been released since");
     if (job_.loss.is_worth_waiting_for)
       throw Rejection(503, fmt::format("job {}: {}", job_.id, job_.loss.warning));
+    if (job_.splitting_until > cluster_.now && !missing_records(cluster_, job_.id).empty())
+      throw Rejection(503,
+                      fmt::format("job {}: its planes and probes are being recovered", job_.id));
     require_nothing_lost(cluster_, job_);
     const Json records = is_set("pack") ? records_to_pack(job_) : Json();
     const Contents contents = contents_for_a_new_hold();

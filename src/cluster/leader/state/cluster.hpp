@@ -230,7 +230,8 @@ struct Job {
   Keeping keeping;
   std::set<NodeName> damaged_on;
   KeptBytes kept;
-  Step joins_as_of;  // the save after which it last looked for records to join
+  Step joins_as_of;                   // the save after which it last looked for records to join
+  double splitting_until = kLongAgo;  // its records are being looked for in joined ones
   std::map<std::string, TransferLease> leases;  // of next.progress.transfers, by name
 
   std::map<Index, std::optional<Layout>> layouts;  // the planner's, by worker count
@@ -322,9 +323,9 @@ struct Upload {
   bool is_leaders_own = false;  // it fetches what a job has lost, and no client has a part in it
 };
 
-// Some of a job's records that are being joined. This lasts only as long as this leader.
-struct Join {
-  JoinPlan plan;
+// Records whose shards workers are writing from other datasets. This lasts only as long as this
+// leader.
+struct Rewrite {
   DatasetRecord record;  // with the shards that have been made, until it is a Dataset
   double began = 0;      // a steady date
   // These three go by the numbers of the shards.
@@ -333,6 +334,28 @@ struct Join {
   std::map<Index, Index> tries;
 
   const DatasetId& id() const { return record.manifest.id; }
+};
+
+// Some of a job's records that are being joined.
+struct Join : Rewrite {
+  JoinPlan plan;
+};
+
+// A part that is being written again from a joined dataset.
+struct Split {
+  double since = 0;                // when this leader first missed the part
+  std::optional<Rewrite> rewrite;  // nothing between tries
+  DatasetId joined;                // that the present try reads
+  Index tries = 0;                 // that have ended
+  double retry_at = 0;
+};
+
+// An order to one worker to store or to read the manifest of a joined dataset.
+struct ManifestCall {
+  std::optional<Index> task;  // its id among the worker's repairs, until it has answered
+  double made = 0;            // a steady date
+  bool is_stored = false;
+  bool has_failed = false;
 };
 
 enum class Singleton { ledger, roster };
@@ -358,6 +381,7 @@ struct StorageBasis {
 struct Cluster {
   Index term = 0;
   Index author = 0;  // as in Mark; unlike `term`, it is not used again after a restore
+  Index era = 0;     // as in Mark
   MachineFigures machine;
   double now = 0;        // seconds for which this leader has been awake; fewer if it is overrun
   double date = 0;       // seconds since 1970, by this leader's clock
@@ -373,6 +397,9 @@ struct Cluster {
   std::vector<DatasetId> unmeasured;  // just written, so that their protection is not yet known
   std::map<JobId, Upload> uploads;
   std::map<JobId, Join> joins;
+  std::map<DatasetId, Split> splits;  // by the part
+  std::map<std::pair<DatasetId, NodeName>, ManifestCall> manifest_calls;
+  std::map<DatasetId, Step> first_parts;  // of joined datasets whose manifests workers have read
   std::map<JobId, RunningCopy> copying;
   std::map<DatasetId, RunningFetch> fetching;  // by the id that a job of this cluster knows
   Ledger ledger;

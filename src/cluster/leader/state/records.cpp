@@ -41,7 +41,7 @@ MILLRACE_JSON(Progress, kept, inquiry, saved_protection, orders, fallbacks, fail
               saved_row, saved_date, save_seconds, save_timings, seconds_per_step, started,
               departed, may_break, breaks, met_error, pauses_repaid, shrank_at)
 MILLRACE_JSON(DatasetRecord, follows, replaces, manifest, kept, user, checked, release, deleters,
-              moved_in_era, lists_former_holders, first_term)
+              moved_in_era, lists_former_holders, first_part, witnesses, era)
 MILLRACE_JSON(Strike, attempt, step)
 MILLRACE_JSON_ENUM(DrainCause, {DrainCause::administrator, "administrator"},
                    {DrainCause::wrong_bits, "wrong_bits"}, {DrainCause::notice, "notice"})
@@ -54,7 +54,7 @@ MILLRACE_JSON(OrphanedEvent, job, user, name, event)
 MILLRACE_JSON(ScrubPlace, shard, date)
 MILLRACE_JSON(Ledger, keep, keep_orders, user_change_turn, scrubbed, unannounced, failures,
               next_job, usage, charges, submissions, user_changes, refused_submissions, removals,
-              acceptances, revocations, deletions, term_after_outage)
+              acceptances, revocations, deletions, lost_joins)
 
 std::string dataset_key(const DatasetId& id) {
   return fmt::format("{}{}/{}.{}.{}", kDatasetPrefix, id.job, id.attempt, id.step,

@@ -317,7 +317,11 @@ struct DatasetRecord {
   std::optional<Step> follows;
   // Of joined records: their parts, which count for nothing once this one is kept.
   std::vector<DatasetId> replaces;
-  Index first_term = 0;  // of the leader that first recorded it; 0 if that was of 0.3.0 or earlier
+  std::optional<Step> first_part;  // of joined records: the step of the earliest save among them
+  // Of joined records: the workers that keep its manifest for the sake of their first parts.
+  std::set<NodeName> witnesses;
+  // The era, as in Mark, in which it was written. For records, the latest in which they were found.
+  Index era = 0;
   Copies copies;
   bool lists_former_holders = false;  // as releases up to 0.3.0 did not
   // A steady date. Every copy that a worker lost in a restart before then is marked as bad.
@@ -402,8 +406,8 @@ struct Ledger {
   FailureCount failures;
   std::vector<OrphanedEvent> unannounced;
   ScrubPlace scrubbed;
-  // The first term since all the coordinators were last down, as they are for a backup.
-  Index term_after_outage = 0;
+  // Joined datasets that leaders made whose records are lost. Their terms may lie ahead of today's.
+  std::set<DatasetId> lost_joins;
   std::optional<KeepTarget> keep;
   TakenOrders keep_orders;
 };

@@ -1,0 +1,18 @@
+// Restored records may name planes and probes that have since been joined, and deleted. The workers
+// then *split* the joined dataset: they write each such part again, under its own id and only if it
+// has its old checksums. So all else sees the datasets that it knows, and no step after the save.
+#pragma once
+
+#include "cluster/leader/state/cluster.hpp"
+
+namespace millrace::leader {
+
+// The datasets that the leader knows, and that span the part's steps.
+std::vector<const Dataset*> joins_with(const Cluster& cluster, const Dataset& part);
+
+// For the next few seconds, clients do better to wait than to read the job's records.
+void note_splitting(Cluster& cluster, const JobId& job);
+
+void tend_splits(Cluster& cluster);
+
+}  // namespace millrace::leader

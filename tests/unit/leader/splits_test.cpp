@@ -1,0 +1,127 @@
+// Restored records get back the planes and probes that have been joined since they were copied.
+#include "leader/output_oracle.hpp"
+#include "leader/weak_saves.hpp"
+
+namespace millrace::model {
+namespace {
+
+class Splits : public testing::TestWithParam<Index> {
+ protected:
+  void start(Index seconds, Index workers = 8) {
+    Case settings = small_case(workers, kEndless, 8);
+    settings.output.probes = {{1, 0, 1}};
+    job_ = world_.submit(settings);
+    world_.run_for(static_cast<double>(seconds));
+    copy_ = world_.store;
+    ASSERT_FALSE(copy_.kept.empty());
+  }
+  void join_all() {
+    const auto is_stored = [&](const DatasetId& id) { return world_.store.manifest(id); };
+    world_.run_until([&] { return std::ranges::none_of(copy_.kept, is_stored); }, 1000);
+    world_.run_for(3);
+  }
+  void restore() {
+    world_.replace_leader(1);
+    for (auto& [id, copies] : world_.store.written) copy_.written[id].merge(copies);
+    world_.store = copy_;
+    world_.seen.clear();
+    world_.run_until([&] { return world_.has_leader() && world_.leader().complaint(); }, 10);
+    world_.run_for(5);
+    world_.ask("accept-loss", "");
+    world_.ask("cancel", job_);
+  }
+  bool has_a_file_of(const Machine& machine, const std::function<bool(const CopyId&)>& kind) const {
+    return std::ranges::any_of(machine.disk, [&](const CopyId& copy) {
+      return copy.dataset.kind == DatasetKind::records && kind(copy);
+    });
+  }
+  void expect_all_back() {
+    world_.run_for(100);
+    std::vector<DatasetId> kept(world_.store.kept.begin(), world_.store.kept.end());
+    std::ranges::sort(kept, {}, &DatasetId::step);
+    Step reached;
+    for (const DatasetId& id : kept) {
+      EXPECT_TRUE(world_.machines.is_whole(*world_.store.manifest(id))) << id.text();
+      EXPECT_EQ(recorded_in(*world_.store.manifest(id)).first, std::exchange(reached, id.step));
+    }
+    EXPECT_EQ(reached, std::ranges::max(copy_.kept, {}, &DatasetId::step).step);
+    expect_nothing_else();
+  }
+  void expect_nothing_else() const {
+    for (const auto& [name, machine] : world_.machines.all)
+      EXPECT_FALSE(has_a_file_of(
+          machine, [&](const CopyId& copy) { return !world_.store.kept.contains(copy.dataset); }));
+  }
+
+  World world_{16, 1};
+  JobId job_;
+  Store copy_;
+};
+
+TEST_P(Splits, GiveBackAllWheneverTheCopyWasTaken) {
+  start(6 + GetParam());
+  join_all();
+  restore();
+  expect_all_back();
+}
+
+TEST_P(Splits, OutlastThreeLostDisksAndAChangeOfLeader) {
+  start(30);
+  join_all();
+  for (Index lost = 0; lost < 3; ++lost) {
+    Machine& machine = world_.machine((GetParam() + lost) % 16);
+    world_.machines.stop(machine);
+    world_.machines.wipe(machine);
+    world_.machines.start(machine);
+  }
+  restore();
+  world_.run_for(0.5 * static_cast<double>(GetParam()));
+  world_.replace_leader(1);
+  expect_all_back();
+}
+
+INSTANTIATE_TEST_SUITE_P(Moments, Splits, testing::Range<Index>(0, 24));
+
+TEST_F(Splits, GiveBackAllWhenTheSameCopyIsRestoredAgain) {
+  start(30);
+  join_all();
+  restore();
+  world_.run_for(100);
+  restore();
+  expect_all_back();
+}
+
+TEST_F(Splits, AreAwaitedWhileAllThatHaveTheJoinedShardsAreOff) {
+  for (Index more = 0; more < 100; ++more) world_.machines.add();
+  start(6, 1);
+  const Manifest first = *copy_.manifest(*copy_.kept.begin());
+  const auto holders = copies_of(first.id, first.shards[0]);
+  for (const auto& [name, copy] : holders) world_.machines.all.at(name).full_until = 1e9;
+  world_.ask("pause", job_);
+  world_.run_until(job_, "paused", 300);
+  world_.ask("resume", job_);
+  join_all();
+  std::vector<Machine*> off;
+  for (auto& [name, machine] : world_.machines.all)
+    if (std::exchange(machine.full_until, 0) == 0)
+      world_.machines.stop(*off.emplace_back(&machine));
+  restore();
+  world_.run_for(60);
+  for (Machine* machine : off) world_.machines.start(*machine);
+  expect_all_back();
+}
+
+TEST_F(Splits, AreNotAwaitedForWhatWasArchivedSince) {
+  start(30);
+  join_all();
+  world_.ask("forget", job_, {{"records_to", world_.status(job_)["saved_step"]}});
+  world_.run_for(100);
+  restore();
+  world_.run_for(10);
+  EXPECT_TRUE(world_.store.kept.empty());
+  world_.run_for(90);
+  expect_nothing_else();
+}
+
+}  // namespace
+}  // namespace millrace::model
