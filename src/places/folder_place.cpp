@@ -54,6 +54,9 @@ Bytes read_part(const Path& root, const std::string& name, Index offset, Index b
     file.read_at(offset, part);
     return part;
   } catch (const std::system_error& error) {
+    // File systems that keep checksums give the last two.
+    for (const int damage : {EIO, EBADMSG, EUCLEAN})
+      if (error.code().value() == damage) throw UnreadableFile(error.what());
     if (error.code() != std::errc::no_such_file_or_directory || !fs::exists(root)) throw;
     fail<NoSuchFile>("{} is missing", (root / name).string());
   }

@@ -15,9 +15,14 @@
 
 namespace millrace::inline places {
 
-// The place is there and has answered, and it has no file of that name.
-struct NoSuchFile : std::runtime_error {
+// The place is there and has answered, and cannot give that file.
+struct UnreadableFile : std::runtime_error {
   using std::runtime_error::runtime_error;
+};
+
+// The place has no file of that name.
+struct NoSuchFile : UnreadableFile {
+  using UnreadableFile::UnreadableFile;
 };
 
 // Gives a file's bytes to `add`, in order and in runs of any length.

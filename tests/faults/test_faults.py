@@ -19,6 +19,7 @@ CRASHES = [
     "saves_are_damaged old_leader_wakes rack_loses_its_disks short_pause etcd_crashes",
     "workers_dwindle machines_are_slow workers_are_removed_and_come_back",
     "old_worker_wakes quorum_is_lost machine_flaps no_spare_is_left",
+    "weak_saves_are_lost",
 ]
 PARTITIONS = [
     "leader_is_cut_off workers_cannot_reach_each_other every_disk_fills_up",

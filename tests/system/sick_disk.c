@@ -1,11 +1,13 @@
 // For LD_PRELOAD. A file with one of these names in a worker's folder makes its storage behave so,
 // for as long as that file is there: sync-hangs, write-hangs, sync-fails, read-only, read-slow (5 s
 // for each call), full, garbles (what is written), hangs (on every call) and dead (all give EIO).
+// A file with the sticky bit has a bad sector: reading it gives EIO.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <limits.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -60,5 +62,10 @@ ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t offset) {
 
 ssize_t pread(int descriptor, void* bytes, size_t count, off_t offset) {
   if (suffers(descriptor, "read-slow")) sleep(5);
+  struct stat file;
+  if (fstat(descriptor, &file) == 0 && (file.st_mode & S_ISVTX) != 0) {
+    errno = EIO;
+    return -1;
+  }
   return is_broken(descriptor) ? -1 : syscall(SYS_pread64, descriptor, bytes, count, offset);
 }

@@ -70,6 +70,19 @@ def test_an_export_soon_asks_again_when_a_coordinator_falls_silent(cluster, job,
     assert files_in(tmp_path / "out") == files_in(cluster.export(job, tmp_path / "calm"))
 
 
+def test_an_export_waits_for_what_is_lost_meanwhile_and_made_again(cluster, job, relay, tmp_path):
+    calm = files_in(cluster.export(job, tmp_path / "calm"))
+    cluster.command("cluster", "keep", tmp_path / "kept")
+    step = cluster.wait_for(job, lambda status: status["kept"])["saved_step"]
+
+    def lose_every_copy():
+        for file in cluster.folder.glob(f"nodes/*/storage/save-*-{step}/*"):
+            file.unlink()
+
+    with relay(at_read(0, lose_every_copy)) as user:
+        assert files_in(user.export(job, tmp_path / "out"))["final.h5"] == calm["final.h5"]
+
+
 @pytest.mark.parametrize("role", ["worker", "coordinator"])
 def test_an_export_waits_for_machines_that_are_down(cluster, job, relay, tmp_path, role):
     calm = files_in(cluster.export(job, tmp_path / "calm"))

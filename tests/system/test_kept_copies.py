@@ -218,6 +218,20 @@ def test_damage_to_shared_files_costs_no_save_and_is_mended(start_cluster, case,
     assert done.stderr == "" and cluster.wait_for(done.stdout.strip())["saved_step"] == 30
 
 
+def test_a_file_that_cannot_be_read_counts_as_damaged(start_cluster, case, sick_disks, folder):
+    cluster = start_cluster(workers=2)
+    keep(cluster, folder)
+    job, kept = job_with_two_generations(cluster, case)
+    settled_names(folder, kept)
+    files = [Path(shard_of(folder, kept, 41)), Path(file_like(folder, kept, "rows/"))]
+    for file in files:
+        file.chmod(0o1644)
+    assert "Trying step 30" in cluster.command("unpack", kept["place"]).stderr
+    cluster.command("cluster", "keep", "--every", 1)
+    wait_until(lambda: not any(file.stat().st_mode & 0o1000 for file in files))
+    assert "Input/output error" in cluster.command("logs", job).stdout
+
+
 def test_a_restored_cluster_leaves_later_copies_as_they_are(start_cluster, case, tmp_path, folder):
     cluster = start_cluster(workers=2)
     keep(cluster, folder)

@@ -458,6 +458,10 @@ Directory Leader::unheard() const {
   return directory;
 }
 
+bool Leader::may_be_made_again(const DatasetId& id) const {
+  return leader::may_be_made_again(state_->cluster, id);
+}
+
 std::optional<DatasetAccess> Leader::dataset(const DatasetId& id) const {
   const Dataset* const dataset = find_committed(state_->cluster, id);
   if (dataset == nullptr) return std::nullopt;

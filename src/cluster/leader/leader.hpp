@@ -87,6 +87,8 @@ class Leader {
   std::optional<Namesake> namesake(const WorkerInfo& info) const;
   // Workers that were up under the last leader, and have yet to find this one. Worth a probe.
   Directory unheard() const;
+  // Whether a client that finds too few copies of it does well to wait.
+  bool may_be_made_again(const DatasetId& id) const;
   std::optional<DatasetAccess> dataset(const DatasetId& id) const;
 
  private:

@@ -10,6 +10,8 @@ Bytes read_needed(const Place& place, const std::string& name) {
     return place.read_whole(name);
   } catch (const NoSuchFile&) {
     fail<KeptDamage>("{} is missing", name);
+  } catch (const UnreadableFile& error) {
+    throw KeptReadError(error.what());
   }
 }
 
@@ -104,7 +106,7 @@ std::optional<Bytes> sound_rows(const Place& place, const PackedRows& run,
   try {
     Bytes rows = place.read_whole(name);
     return checksum(rows) == run.checksum ? std::optional(std::move(rows)) : std::nullopt;
-  } catch (const NoSuchFile&) {
+  } catch (const UnreadableFile&) {
     return std::nullopt;
   }
 }

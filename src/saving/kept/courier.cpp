@@ -109,7 +109,10 @@ StorageReply Courier::run(const Delivery& delivery, const std::stop_source& stop
     return {.outcome = StorageOutcome::done, .digest = delivery.shard.record.checksum};
   } catch (const std::exception& error) {
     if (!stop.stop_requested()) spdlog::warn("{}: {}", delivery.place.address, error.what());
-    const bool is_damage = dynamic_cast<const KeptDamage*>(&error) != nullptr;
+    // What is being fetched cannot be written again, so a read error is worth more tries.
+    const bool is_damage =
+        dynamic_cast<const KeptDamage*>(&error) != nullptr &&
+        !(delivery.fetched && dynamic_cast<const KeptReadError*>(&error) != nullptr);
     return {StorageOutcome::failed, error.what(), is_damage ? error.what() : ""};
   }
 }

@@ -19,6 +19,8 @@ Payload kept_payload(const Place& place, const Copy& whole) {
         fail<KeptDamage>("{} fails its checksum", name);
     } catch (const NoSuchFile&) {
       fail<KeptDamage>("{} is missing", name);
+    } catch (const UnreadableFile& error) {
+      throw KeptReadError(error.what());
     }
   };
 }

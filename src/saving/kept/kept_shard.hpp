@@ -12,6 +12,11 @@ struct KeptDamage : BadInput {
   using BadInput::BadInput;
 };
 
+// The place's disk reports an error for a file of a kept copy, which may yet pass.
+struct KeptReadError : KeptDamage {
+  using KeptDamage::KeptDamage;
+};
+
 // The folder of a dataset's files, with a final slash.
 std::string kept_folder(const DatasetId& dataset);
 

@@ -244,6 +244,31 @@ TEST_F(KeptCopies, RecordsStayFewWhileTheTargetIsDownAndAreAllKeptOnceItIsBack) 
   expect_whole();
 }
 
+TEST_F(KeptCopies, RecordsThatTheTargetHasStayAsItHasThemHoweverLongItIsDown) {
+  start_saving_often();
+  await_copy_of(100);
+  target_.denies_until = kForEver;
+  EXPECT_LT(most_datasets_until(1600), 420);
+  Step reached;
+  for (const DatasetId& id : world_.store.kept)
+    if (target_.has_sound(status()["kept"]["place"], id))
+      reached = reached + (id.step - recorded_in(*world_.store.manifest(id)).first);
+  EXPECT_EQ(reached.value, kept());
+}
+
+TEST_F(KeptCopies, AScrubIsBegunAgainByEachNewLeaderUntilOneEnds) {
+  world_.ask("keep", "", {{"every", 5}});
+  target_.ends_scrubs = false;
+  start();
+  world_.run_until([&] { return target_.scrubs == 1; }, 150);
+  target_.ends_scrubs = true;
+  for (Index leaders = 0; leaders < 2; ++leaders) {
+    world_.replace_leader(1);
+    world_.run_for(30);
+    EXPECT_EQ(target_.scrubs, 2);
+  }
+}
+
 TEST_F(KeptCopies, NoGenerationRemovesJoinedRecordsThatAreJustReplacingTheirParts) {
   world_.ask("keep", "", {{"every", 1}});
   target_.seconds = 0;

@@ -181,6 +181,7 @@ TEST(Recovery, TriesToReadASaveDoNotCountAsCrashes) {
   world.machine(0).disk = {{*progress_of(world.store, job)->save, Rank(1)}};
   world.machines.start(world.machine(0));
   await_attempt(11);
+  EXPECT_EQ(world.leader().workers().dump().find("could not read"), std::string::npos);
   world.run_for(10);
   for (auto& [name, machine] : world.machines.all) machine.crashes_solvers = true;
   world.machines.start(world.machine(1));

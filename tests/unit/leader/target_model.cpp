@@ -64,6 +64,13 @@ void Target::copy(const Errand& errand, const CopyErrand& task) {
   report(errand.id, {{"index", index}, {"lacks_output", lacks_output}},
          [=, this](const Reply& reply) {
            if (reply.status != 200) return;
+           scrubs += reply.body.at("scrubs") == true ? 1 : 0;
+           if (reply.body.at("scrubs") == true && ends_scrubs)
+             world_.send({"",
+                          true,
+                          "keep_scrub",
+                          errand.id,
+                          {{"place", ""}, {"dataset", task.items[0].dataset}, {"is_done", true}}});
            const std::set<std::string> staying = reply.body.at("staying");
            std::erase_if(generations, [&](const auto& each) {
              return each.first.starts_with(folder) &&

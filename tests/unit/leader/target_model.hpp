@@ -21,6 +21,8 @@ class Target {
   std::set<DatasetId> damaged;  // until they are written again
 
   std::map<std::string, std::vector<Manifest>> generations;  // by the address of their index
+  bool ends_scrubs = true;
+  Index scrubs = 0;  // that have begun
   Index copies = 0;
   Index shards_fetched = 0;
 

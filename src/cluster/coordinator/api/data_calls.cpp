@@ -102,6 +102,10 @@ HttpResponse temporary_failure(const std::exception& error) {
   return json_response({{"error", error.what()}, {"temporary", true}}, 500);
 }
 
+HttpResponse postponed(const std::exception& error) {
+  return json_response({{"error", error.what()}, {"postponed", true}}, 503);
+}
+
 // Where the leader wants the slab that a request's path names.
 struct SlabPlace {
   ShardId shard;
@@ -211,9 +215,12 @@ HttpResponse read_box(const Call& call) {
     // A worker that has yet to call this leader may have another address than the stored one.
     if (std::ranges::any_of(unheard,
                             [&](auto& one) { return access.directory.contains(one.first); }))
-      return json_response({{"error", error.what()}, {"postponed", true}}, 503);
+      return postponed(error);
     if (reader.damage().empty() || dynamic_cast<const HoldersSilent*>(&error) != nullptr)
       return temporary_failure(error);
+    if (call.leadership.view(
+            [&](const Leader& leader) { return leader.may_be_made_again(access.manifest->id); }))
+      return postponed(error);
     throw;
   }
   report_damage();

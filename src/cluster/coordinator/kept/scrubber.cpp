@@ -56,6 +56,10 @@ Seconds Scrubber::scrub_next() {
   const auto& task = std::get<leader::CopyErrand>(turn.copy->task);
   for (const leader::CopyErrand::Item& item : task.items)
     if (!item.is_unreadable && !stop_.stop_requested()) scrub(run, item.dataset, task.seconds);
+  if (!stop_.stop_requested())
+    run.tell("keep_scrub", {{"place", run.errand.place.address},
+                            {"dataset", task.items.front().dataset},
+                            {"is_done", true}});
   return Seconds(0);
 }
 

@@ -35,12 +35,13 @@ RecordsIndex index_of(const Manifest& records) {
 }
 
 // Records after a fallback, or after the kept copy, stay as their solvers wrote them, so that a
-// rebuild can make them again.
+// rebuild can make them again. Once the target has fallen far behind, those that it has stay
+// instead, so that they can be fetched.
 Candidate candidate_of(const Cluster& cluster, const Job& job, const Dataset& dataset,
                        bool waits_for_target) {
   Candidate candidate{&dataset.next.manifest};
   if (dataset.id().step > job.durable->progress.earliest() || is_unreadable(dataset) ||
-      (waits_for_target && generation_with(cluster, job, dataset.id()) == nullptr))
+      waits_for_target != (generation_with(cluster, job, dataset.id()) != nullptr))
     return candidate;
   try {
     RecordsIndex index = index_of(*candidate.manifest);
@@ -150,7 +151,9 @@ bool drive(Cluster& cluster, const Job* job, Join& join) {
       job->cramped_since)
     return false;
   const Parts parts = parts_of(cluster, join);
-  if (parts.empty()) return false;
+  if (parts.empty() || (generation_with(cluster, *job, parts.front()->id) != nullptr &&
+                        !joins_wait_for_target(cluster, *job)))
+    return false;
   if (const Dataset* const made = find(cluster.datasets, join.id())) return !is_unreadable(*made);
   call_off_lost_tasks(cluster, join);
   return !job->run || begin_shards(cluster, *job, join, [&](Index number) {
@@ -230,7 +233,9 @@ void adopt_join(Cluster& cluster, Job& job) {
       !is_as_safe_as_its_parts(cluster, *joined))
     return;
   if (cluster.ledger.keep && job.keeping.written_join != joined->id()) {
-    if (joins_wait_for_target(cluster, job)) return;
+    if (joins_wait_for_target(cluster, job) ||
+        generation_with(cluster, job, joined->next.replaces.front()) != nullptr)
+      return;
     job.keeping.unsound.emplace(job.progress().kept.place, joined->id());
   }
   joined->next.kept = true;

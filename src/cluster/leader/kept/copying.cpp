@@ -28,6 +28,18 @@ std::string kept_edition(const JobRecord& record) {
                      record.progress.life.is(Phase::finished) ? " finished" : "");
 }
 
+// A scrub follows a copy, and does not outlast its leader.
+bool awaits_scrub(const Job& job) {
+  return job.progress().kept.owes_scrub && job.keeping.scrub == Keeping::Scrub::none;
+}
+
+void settle_scrub(Cluster& cluster, Job& job) {
+  if (job.keeping.scrub != Keeping::Scrub::done || !job.keeping.unsound.empty()) return;
+  job.keeping.scrub = Keeping::Scrub::none;
+  job.progress().kept.owes_scrub = false;
+  cluster.touch(job.id);
+}
+
 bool is_due(const Cluster& cluster, const Job& job) {
   const KeepTarget& target = *cluster.ledger.keep;
   const Progress& progress = job.durable->progress;
@@ -38,7 +50,7 @@ bool is_due(const Cluster& cluster, const Job& job) {
   });
   // A try that a change of leader cut short has left no count of failures.
   const bool is_unfinished = job.keeping.copies.failures > 0 || job.progress().kept.begun_step;
-  if (generations.empty() || is_unfinished || can_be_mended) return true;
+  if (generations.empty() || is_unfinished || can_be_mended || awaits_scrub(job)) return true;
   const Generation& last = generations.back();
   const double age = cluster.steady_date() - last.began;
   const bool is_outdated = last.save != progress.save || last.edition != kept_edition(*job.durable);
@@ -255,6 +267,7 @@ void tend_copying(Cluster& cluster) {
   for (const JobId& id : void_copies) end_copy(cluster, id);
   if (!cluster.ledger.keep) return;
   give_way_to_saves(cluster);
+  for (auto& [id, job] : cluster.jobs) settle_scrub(cluster, job);
 
   std::vector<Job*> due;
   for (auto& [id, job] : cluster.jobs)
@@ -296,7 +309,12 @@ Json take_copy_report(Cluster& cluster, Job& job, const Json& report) {
       last.is_pending && !last.is_unreadable)
     job.keeping.written_join = last.dataset;
   if (is_only_of_a_join(copy)) return Json::object();
-  const bool scrubs = is_scrub_due(*cluster.ledger.keep, record, copy.generation);
+  const bool scrubs =
+      is_scrub_due(*cluster.ledger.keep, record, copy.generation) || awaits_scrub(job);
+  if (scrubs) {
+    record.owes_scrub = true;
+    job.keeping.scrub = Keeping::Scrub::begun;
+  }
   commit(cluster, job, copy, report);
   forget_mended(job.keeping, copy);
   std::vector<std::string> staying;

@@ -55,6 +55,7 @@ Json take_scrub(Cluster& cluster, const Json& body) {
   const bool is_kept = generation != nullptr && body.at("place") == generation->place;
   if (is_kept && body.contains("damage"))
     note_damage(cluster, *job, generation->place, id, body.at("damage"));
+  if (job != nullptr && body.contains("is_done")) job->keeping.scrub = Keeping::Scrub::done;
   return {{"is_kept", is_kept}};
 }
 

@@ -168,13 +168,8 @@ class Planner {
 
 }  // namespace
 
-std::optional<std::vector<const Dataset*>> lost_datasets_of(const Cluster& cluster,
-                                                            const Job& job) {
+std::vector<const Dataset*> recoverable_datasets_of(const Cluster& cluster, const Job& job) {
   const Progress& progress = job.progress();
-  std::vector<const Dataset*> lost;
-  if (job.deleted || (progress.fallbacks.empty() &&
-                      (progress.kept.generations.empty() || is_all_readable(cluster, job))))
-    return lost;
   const Step earliest = earliest_source(cluster, job);
   std::vector<const Dataset*> needed = output_of(cluster, job);
   // A job that is stepping will soon have another.
@@ -182,11 +177,22 @@ std::optional<std::vector<const Dataset*>> lost_datasets_of(const Cluster& clust
   if (last != nullptr && !(job.run && job.run->first_row_at) &&
       std::ranges::count(needed, last) == 0)
     needed.push_back(last);
-  for (const Dataset* dataset : needed) {
+  std::erase_if(needed, [&](const Dataset* dataset) {
     const DatasetId& id = dataset->id();
-    if (id.step > progress.saved() ||
-        (id.step <= earliest && generation_with(cluster, job, id) == nullptr))
-      continue;
+    return id.step > progress.saved() ||
+           (id.step <= earliest && generation_with(cluster, job, id) == nullptr);
+  });
+  return needed;
+}
+
+std::optional<std::vector<const Dataset*>> lost_datasets_of(const Cluster& cluster,
+                                                            const Job& job) {
+  const Progress& progress = job.progress();
+  std::vector<const Dataset*> lost;
+  if (job.deleted || (progress.fallbacks.empty() &&
+                      (progress.kept.generations.empty() || is_all_readable(cluster, job))))
+    return lost;
+  for (const Dataset* dataset : recoverable_datasets_of(cluster, job)) {
     if (dataset->durable && !dataset->protection) return std::nullopt;
     if (is_unreadable(*dataset)) lost.push_back(dataset);
   }

@@ -27,4 +27,7 @@ std::variant<Plan, std::string> plan_rebuild(const Cluster& cluster, const Job& 
                                              std::span<const Dataset* const> lost,
                                              const std::optional<SavePoint>& checkpoint);
 
+// What the job needs, and has a fallback or a kept copy for, whether or not it is lost.
+std::vector<const Dataset*> recoverable_datasets_of(const Cluster& cluster, const Job& job);
+
 }  // namespace millrace::leader

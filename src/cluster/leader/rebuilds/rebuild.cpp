@@ -324,6 +324,14 @@ void take_rebuilt(Cluster& cluster, Job& rebuild, std::vector<DatasetRecord> mad
   if (is_last) end_attempt(cluster, rebuild, fmt::format("it has reached step {}", save.step));
 }
 
+bool may_be_made_again(const Cluster& cluster, const DatasetId& id) {
+  const Job* const job = find(cluster.jobs, id.job);
+  if (job == nullptr) return false;
+  if (id.kind == DatasetKind::records && job->splitting_until > cluster.now) return true;
+  return (!job->loss.since || job->loss.is_worth_waiting_for) &&
+         std::ranges::count(recoverable_datasets_of(cluster, *job), id, &Dataset::id) > 0;
+}
+
 std::string prospect_of(const Cluster& cluster, const DatasetId& save) {
   const Job* const job = find(cluster.jobs, save.job);
   if (job == nullptr || !job->loss.since) return "";

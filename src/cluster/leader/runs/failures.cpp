@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/convictions.hpp"
 #include "cluster/leader/machines/claims.hpp"
@@ -42,6 +43,15 @@ void end_in_crash(Cluster& cluster, Job& job, Rank rank) {
                      cause));
 }
 
+bool has_lost_its_beginning(Cluster& cluster, const Job& job) {
+  const std::optional<DatasetId>& id = beginning(job.next);
+  const Dataset* const dataset = id ? find_committed(cluster, *id) : nullptr;
+  return dataset != nullptr &&
+         std::ranges::any_of(dataset->next.manifest.shards, [&](const ShardRecord& shard) {
+           return is_lost(cluster, dataset->next, shard);
+         });
+}
+
 void end_unreadable(Cluster& cluster, Job& job, Rank rank) {
   const std::string what = job.progress().save
                                ? fmt::format("the save of step {}", job.progress().saved())
@@ -49,7 +59,8 @@ void end_unreadable(Cluster& cluster, Job& job, Rank rank) {
   const std::string cause =
       fmt::format("{} cannot be made whole: {}", what, job.run->statuses[rank.value].reason);
   // The fault may be in the reader's own links, so prefer another next time.
-  blame(cluster, worker_at(cluster, job, rank), "it could not read a save");
+  if (!has_lost_its_beginning(cluster, job))
+    blame(cluster, worker_at(cluster, job, rank), "it could not read a save");
   fail_attempt(cluster, job, cause);
   if (!job.life().is_active()) return;
   if (job.fruitless > 2) job.retry_at = cluster.now + kUnreadableRetrySeconds;

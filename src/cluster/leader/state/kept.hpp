@@ -39,6 +39,7 @@ struct KeptRecord {
   std::optional<Step> begun_step;  // of that one, until it commits
   std::vector<Index> authors;      // the leaders that have begun one since the last commit
   std::vector<Generation> generations;  // the oldest first
+  bool owes_scrub = false;  // until its place has been read back, and any damage has been mended
   bool operator==(const KeptRecord&) const = default;
 };
 
@@ -56,6 +57,9 @@ struct Keeping {
     DatasetId upload;
   };
 
+  enum class Scrub { none, begun, done };
+
+  Scrub scrub = Scrub::none;  // of the one that KeptRecord owes
   Tries copies;
   Tries fetches;
   bool hurries = false;                                 // its last copy was given up for room
@@ -67,7 +71,7 @@ struct Keeping {
   std::optional<DatasetId> written_join;  // the pending item of its last copy, if that had one
 };
 
-// Writing one generation.
+// Writing one generation. If its only item is pending, it writes that and makes no generation.
 struct CopyErrand {
   struct Item {
     DatasetId dataset;
