@@ -5,7 +5,9 @@
 #include "analysis/converted.hpp"
 #include "analysis/perturbed.hpp"
 #include "analysis/regrid.hpp"
+#include "base/error.hpp"
 #include "case/scales.hpp"
+#include "messages/reduction.hpp"
 #include "solver/whole_lines.hpp"
 
 namespace millrace::inline solver {
@@ -24,6 +26,18 @@ double converted_bulk(const Conversion& conversion, const FieldInfo& field,
   return bulk;
 }
 
+// They lie in one shard, whose worker could not serve thousands of ranks at once.
+std::vector<InPlane> shared_means(ArraySource& arrays, Index ny, Team& team) {
+  std::vector<InPlane> means(ny, {-INFINITY, -INFINITY});
+  const std::span values(means.front().data(), 2 * ny);
+  Reduction largest(team, Reduction::Over::job, Reduction::To::all, 0, 2 * ny);
+  if (team.rank() == Rank(0))
+    arrays.read("plane_means", View::packed(values.data(), {{0, ny}, {0, 1}, {0, 2}}));
+  largest.start(values);
+  largest.finish(values);
+  return means;
+}
+
 }  // namespace
 
 void start_from_stored(Simulation& simulation, const Assignment& assignment, ArraySource& arrays,
@@ -34,17 +48,17 @@ void start_from_stored(Simulation& simulation, const Assignment& assignment, Arr
   const auto is_stored = [&](const std::string& array) {
     return std::ranges::count(start.shards.front().pieces, array, &Piece::array) > 0;
   };
-  const Converted::Means means = [&] {
-    const Index ny = field.grid.ny();
-    std::vector<InPlane> all(ny);
-    arrays.read("plane_means", View::packed(all.front().data(), {{0, ny}, {0, 1}, {0, 2}}));
-    return all;
-  };
   Conversion conversion = assignment.conversion.value_or(Conversion{});
-  if (assignment.conversion && is_stored("plane_means") && is_held_to_flow_rate(settings))
-    conversion = within_flow_rate(conversion, converted_bulk(conversion, field, means()),
-                                  field.grid, settings);
-  Converted converted(arrays, field.grid, field.frame_velocity, conversion, means);
+  const std::vector<InPlane> means = assignment.conversion && is_stored("plane_means")
+                                         ? shared_means(arrays, field.grid.ny(), team)
+                                         : std::vector<InPlane>();
+  if (!means.empty() && is_held_to_flow_rate(settings))
+    conversion = within_flow_rate(conversion, converted_bulk(conversion, field, means), field.grid,
+                                  settings);
+  Converted converted(arrays, field.grid, field.frame_velocity, conversion, [&] {
+    if (means.empty()) fail("{} has no plane_means", start.id.text());
+    return std::vector(means);
+  });
 
   // A job that an earlier release accepted has no conversion, and follows the bulk velocity alone.
   const FieldInfo from{.grid = field.grid,

@@ -6,13 +6,14 @@ import shutil
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import h5py
 import numpy as np
 import pytest
 
-from cluster import background, wait_until
+from cluster import background, read_rows, wait_until
 from relay import Hangup, relayed
 
 READ = "/v1/datasets/read"
@@ -173,6 +174,27 @@ def write_large_start(path, phase):
         file["u"][:] = np.broadcast_to(1.5 * (1 - y**2)[:, None, None], (ny, nz, nx))
         file["v"][:] = 0
         file["w"][:] = np.broadcast_to(np.sin(9 * y[:, None, None] + x + phase), (ny, nz, nx))
+
+
+def test_a_field_that_is_sent_by_parts_makes_one_job_once_it_is_whole(cluster, case, tmp_path):
+    write_large_start(tmp_path / "start.h5", 0)
+    path = case(initial={"kind": "file", "path": "start.h5"}, time={"steps": 2})
+
+    def send(part):
+        return cluster.command("submit", path, "--request-id", "large", "--part", f"{part}/5")
+
+    with ThreadPoolExecutor() as pool:
+        assert [done.stdout for done in pool.map(send, [5, 1, 3])] == [""] * 3
+    cluster.kill(cluster.nodes(role="coordinator")[0])
+    cluster.up()
+    assert "waits for its other parts: 2\n" in send(4).stderr
+    job = send(2).stdout.strip()
+    assert send(3).stdout.strip() == job
+    whole = cluster.submit(path)
+    for each in job, whole:
+        cluster.wait_for(each)
+        cluster.export(each, tmp_path / each)
+    assert read_rows(tmp_path / job) == read_rows(tmp_path / whole)
 
 
 @pytest.mark.parametrize("lost", [1, 4])

@@ -1,5 +1,6 @@
 #include "cli/jobs/submission.hpp"
 
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 
 #include <set>
@@ -16,17 +17,31 @@
 namespace millrace::inline cli {
 namespace {
 
-// Tells which interrupted upload is worth going on with. Any write to a file changes its ctime.
-std::uint64_t start_fingerprint(const CaseInput& input) {
+std::vector<struct stat> facts_of_start(const CaseInput& input) {
   std::set<Path> files{input.initial_file()};
   std::error_code not_a_folder;
   for (const auto& entry : std::filesystem::directory_iterator(input.initial_file(), not_a_folder))
     files.insert(entry.path());
-  std::string facts = build_id() + input.text;
+  std::vector<struct stat> all;
   for (const Path& file : files)
-    if (struct stat status{}; ::stat(file.c_str(), &status) == 0)
-      facts += fmt::format("{} {} {} {} {}\n", status.st_dev, status.st_ino, status.st_size,
-                           status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+    if (struct stat status{}; ::stat(file.c_str(), &status) == 0) all.push_back(status);
+  return all;
+}
+
+// Tells which interrupted upload is worth going on with. Any write to a file changes its ctime.
+std::uint64_t start_fingerprint(const CaseInput& input) {
+  std::string facts = build_id() + input.text;
+  for (const struct stat& file : facts_of_start(input))
+    facts += fmt::format("{} {} {} {} {}\n", file.st_dev, file.st_ino, file.st_size,
+                         file.st_ctim.tv_sec, file.st_ctim.tv_nsec);
+  return checksum(bytes_of(facts));
+}
+
+// Tells which parts belong together. It is the same on every machine that shares the files.
+std::uint64_t fingerprint_of_parts(const CaseInput& input, const std::string& request_id) {
+  std::string facts = fmt::format("{} {} {}", build_id(), request_id, input.text);
+  for (const struct stat& file : facts_of_start(input))
+    if (S_ISREG(file.st_mode)) facts += fmt::format("{} {}\n", file.st_size, file.st_mtim.tv_sec);
   return checksum(bytes_of(facts));
 }
 
@@ -82,7 +97,9 @@ Json Submitter::request_for(const CaseInput& input, const std::string& request_i
   Json request = case_request(input);
   request["request_id"] = request_id;
   if (!after_.empty()) request["after"] = after_;
-  if (compares_fields_ && input.settings.initial.kind == StartKind::file)
+  if (part_)
+    request["field_sum"] = fmt::format("in parts {:016x}", fingerprint_of_parts(input, request_id));
+  else if (compares_fields_ && input.settings.initial.kind == StartKind::file)
     request["field_sum"] = files_.sum(input);
   return request;
 }
@@ -108,7 +125,7 @@ bool Submitter::try_out(const CaseInput& input, const std::string& request_id, I
                                        : foresee_branch(parent, input.settings));
   }
   if (input.settings.initial.kind != StartKind::file) return true;
-  files_.check(input);
+  if (!part_) files_.check(input);
   tell(files_.open(input).report);
   for (const ScalarSettings& scalar : input.settings.scalars)
     if (std::ranges::count(files_.open(input).scalars, scalar.array_name()) == 0)
@@ -153,10 +170,17 @@ std::string Submitter::send_with_field(const CaseInput& input, Json request) {
   } catch (const NotFound&) {
     // The cluster drops an upload once every job that starts from it has saved.
   }
-  const std::uint64_t fingerprint = start_fingerprint(input);
-  const StartField& field = files_.open(input);
-  request["upload"] = upload =
-      upload_velocity(client_, field.grid, *field.arrays, fingerprint, field.scalars);
+  UploadOptions options{
+      part_ ? fingerprint_of_parts(input, request.at("request_id")) : start_fingerprint(input),
+      part_};
+  options.check = [&] { files_.check(input); };
+  const Uploaded sent = upload_field(client_, files_.open(input), options);
+  if (!sent.missing_parts.empty()) {
+    remark(fmt::format("The field waits for its other parts: {}",
+                       fmt::join(sent.missing_parts, ", ")));
+    return "";
+  }
+  request["upload"] = upload = sent.id;
   return send(request);
 }
 

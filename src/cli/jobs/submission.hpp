@@ -5,6 +5,7 @@
 
 #include "cli/jobs/start_files.hpp"
 #include "cluster/client/held_job.hpp"
+#include "files/part.hpp"
 
 namespace millrace::inline cli {
 
@@ -25,13 +26,17 @@ class Submitter {
   // For an id that the user may give again: a repeat with another start field is then refused.
   void compare_fields() { compares_fields_ = true; }
 
+  // It sends only that part of a start field, and makes the job only if no other part is missing.
+  void send_only(Part part) { part_ = part; }
+
   // Cases that start from the latest save of one job then all get the same one.
   void share_saves() { shares_saves_ = true; }
 
   // Throws what `submit` would, but uploads nothing and makes no job. False if the request has
   // already made its job. `behind` new jobs will be submitted before it.
   bool try_out(const CaseInput& input, const std::string& request_id, Index behind = 0);
-  // Gives the job's id. The same `request_id` gives the same job.
+  // Gives the job's id, which is empty if it waits for parts. The same `request_id` gives the same
+  // job.
   std::string submit(const CaseInput& input, const std::string& request_id);
 
  private:
@@ -49,6 +54,7 @@ class Submitter {
   Client& client_;
   StartFiles files_;
   std::string after_;
+  std::optional<Part> part_;
   bool compares_fields_ = false;
   bool shares_saves_ = false;
   std::map<JobId, SharedSave> shared_;  // by parent

@@ -13,6 +13,7 @@ struct SubmitOptions {
   Path cluster;
   std::optional<Index> workers;
   std::string request_id;
+  std::string part;
   Repeated sets, sweeps, after;
 };
 
@@ -33,6 +34,13 @@ void submit(const SubmitOptions& options) {
   if (!options.request_id.empty()) submitter.compare_fields();
   const std::string id = options.request_id.empty() ? new_request_id() : options.request_id;
   const bool is_sweep = !options.sweeps.words.empty();
+  if (!options.part.empty()) {
+    if (options.request_id.empty() || is_sweep || cases[0].settings.initial.kind != StartKind::file)
+      throw BadInput(
+          "--part needs one case that starts from a file, and a --request-id that all the parts "
+          "share");
+    submitter.send_only(Part::parse(options.part));
+  }
   if (is_sweep) submitter.share_saves();
   const auto id_of = [&](Index index) {
     return is_sweep ? fmt::format("{}/{}", id, index + 1) : id;
@@ -42,7 +50,8 @@ void submit(const SubmitOptions& options) {
     for (Index index = 0, fresh = 0; is_sweep && index < std::ssize(cases); ++index)
       if (submitter.try_out(cases[index], id_of(index), fresh)) ++fresh;
     for (Index index = 0; index < std::ssize(cases); ++index) {
-      fmt::print("{}\n", submitter.submit(cases[index], id_of(index)));
+      const std::string job = submitter.submit(cases[index], id_of(index));
+      if (!job.empty()) fmt::print("{}\n", job);
       std::fflush(stdout);
     }
   } catch (const Unreachable& error) {
@@ -65,6 +74,7 @@ Command submit_command() {
            sweep_option(options->sweeps),
            {"--after", &options->after, "Wait until this job has finished"},
            {"--request-id", &options->request_id, "Submissions with the same id make one job"},
+           {"--part", &options->part, "K/N: upload only part K of N of the start field"},
            cluster_option(options->cluster)},
           [options] { submit(*options); }};
 }

@@ -3,12 +3,12 @@
 #include <fcntl.h>
 
 #include <atomic>
-#include <numeric>
+#include <future>
 #include <semaphore>
 
 #include "base/json.hpp"
 #include "base/lanes.hpp"
-#include "files/slabs.hpp"
+#include "files/import/upload_slabs.hpp"
 
 namespace millrace::inline client {
 namespace {
@@ -20,6 +20,7 @@ constexpr Index kLanes = 24;
 constexpr Index kBytesInMemory = Index{300} << 20;
 constexpr Index kLargestRelayedSlab = Index{64} << 20;
 constexpr Seconds kTurnPause{1};
+constexpr Seconds kKeepOpenPause{60};
 constexpr double kLeastPatienceSeconds = 5;
 // A worker paces the fragments while its job steps, and may first have its own save to protect.
 constexpr double kSlowestProtectingBytesPerSecond = 5e6;
@@ -60,11 +61,6 @@ class UploadNote {
   std::optional<File> file_;
   std::string earlier_;
 };
-
-// The cluster keeps an index entry for each slab, so a large grid has the largest that may be sent.
-Index points_in_an_upload(const Grid& grid) {
-  return std::clamp<Index>(grid.points() / 1000, 1 << 18, 1 << 21);
-}
 
 // Reads the slab when it is first wanted, under the lock.
 Payload velocity_over(const Box& slab, ArraySource& velocity, const std::vector<std::string>& names,
@@ -137,13 +133,6 @@ void report_sent(Client& client, const std::string& path, Index bytes, std::uint
                .work_seconds = static_cast<double>(bytes) / kSlowestProtectingBytesPerSecond});
 }
 
-// By the leader's answer to an upload's beginning. An older leader gives only a count.
-std::vector<Index> missing_in(const Json& begun, Index slabs) {
-  std::vector<Index> rest(std::max<Index>(slabs - begun.value("stored", Index{0}), 0));
-  std::iota(rest.begin(), rest.end(), slabs - std::ssize(rest));
-  return begun.value("missing", rest);
-}
-
 // Waits for its turn: each other upload ends, or lapses.
 Json open_upload(Transfer& transfer, const Client& client, const Json& request) {
   for (bool has_waited = false;; std::this_thread::sleep_for(kTurnPause)) {
@@ -158,24 +147,123 @@ Json open_upload(Transfer& transfer, const Client& client, const Json& request) 
   }
 }
 
-// Whether the slabs that the cluster has had are those of the field as it is now.
-bool has_same_slabs(const Json& begun, const std::function<Index(Index)>& bytes_of_slab,
-                    const std::function<Payload(Index)>& open) {
-  const std::map<Rank, std::uint64_t> sums = begun.value("checksums", Json::array());
-  return std::ranges::all_of(sums, [&](const auto& sent) {
-    const auto& [slab, sum] = sent;
-    return sum ==
-           shard_checksum({begun.at("dataset"), slab}, bytes_of_slab(slab.value), open(slab.value));
-  });
-}
+class FieldSender {
+ public:
+  FieldSender(const Client& client, const StartField& field, const UploadOptions& options)
+      : client_(client), field_(field), options_(options), transfer_(client) {
+    names_.insert(names_.end(), field.scalars.begin(), field.scalars.end());
+    slabs_ = upload_slabs(field.grid, std::ssize(names_), field.heights_at_once);
+    own_ = options.part.value_or(Part{}).of({0, std::ssize(slabs_)});
+    if (!options.part) upload_ = note_.emplace(client.folder(), options.fingerprint).earlier();
+  }
+
+  // The leader has the last word, since a slab that it took may be lost while the others are sent.
+  Uploaded send() {
+    if (own_.contains(0)) check();
+    Json begun = open(true);
+    if (!has_same_slabs(begun)) {
+      if (options_.part)
+        throw BadInput("this part has been sent with other values; give all a new --request-id");
+      upload_.clear();
+      begun = open();
+    }
+    for (int rounds = 0;; begun = open()) {
+      std::vector<Slab> missing;
+      for (const Index number : begun.at("missing"))
+        if (own_.contains(number)) missing.push_back({number, bytes_of_slab(number)});
+      if (missing.empty()) break;
+      if (rounds == kMostRounds)
+        fail("the initial field could not be sent: the workers keep losing parts of it");
+      if (const Index stored = own_.size() - std::ssize(missing); stored > 0)
+        client_.announce(fmt::format("The upload goes on from {}%", 100 * stored / own_.size()));
+      if (try_sending(missing)) ++rounds;
+    }
+    if (note_) note_->discard();
+    return {upload_, parts_with(begun.at("missing"))};
+  }
+
+ private:
+  Index bytes_of_slab(Index number) const {
+    return std::ssize(names_) * slabs_.at(number).size() * Index{sizeof(double)};
+  }
+  Payload payload_of(Index number) {
+    return velocity_over(slabs_[number], *field_.arrays, names_, reading_);
+  }
+
+  void check() {
+    std::future<void> checked = std::async(std::launch::async, options_.check);
+    while (checked.wait_for(kKeepOpenPause) != std::future_status::ready) open();
+    checked.get();
+  }
+
+  Json open(bool wants_checksums = false) {
+    Json request{{"grid", field_.grid},
+                 {"slabs", slabs_},
+                 {"scalars", field_.scalars},
+                 {"resume", upload_},
+                 {"checksums", wants_checksums}};
+    if (options_.part) request["key"] = fmt::format("{:016x}", options_.fingerprint);
+    Json begun = open_upload(transfer_, client_, request);
+    if (std::exchange(upload_, begun.at("upload")) != begun.at("upload")) ++fresh_starts_;
+    if (note_) note_->keep(upload_);
+    return begun;
+  }
+
+  // Whether those of its slabs that the cluster has had are those of the field as it is now.
+  bool has_same_slabs(const Json& begun) {
+    const std::map<Rank, std::uint64_t> sums = begun.value("checksums", Json::array());
+    return std::ranges::all_of(sums, [&](const auto& sent) {
+      const auto& [slab, sum] = sent;
+      return !own_.contains(slab.value) ||
+             sum == shard_checksum({begun.at("dataset"), slab}, bytes_of_slab(slab.value),
+                                   payload_of(slab.value));
+    });
+  }
+
+  // False if a new leader must be told of the upload.
+  bool try_sending(std::span<const Slab> slabs) {
+    try {
+      send_slabs(transfer_, upload_, slabs, std::bind_front(&FieldSender::payload_of, this));
+      return true;
+    } catch (const NotFound& lost) {
+      if (fresh_starts_ >= kMostFreshStarts)
+        fail("the initial field could not be sent: {}", lost.what());
+      return false;
+    } catch (const BadInput&) {
+      if (note_) note_->discard();
+      throw;
+    }
+  }
+
+  std::set<Index> parts_with(const std::vector<Index>& rising_slabs) const {
+    std::set<Index> numbers;
+    for (Part part{1, options_.part.value_or(Part{}).count}; const Index slab : rising_slabs) {
+      while (part.of({0, std::ssize(slabs_)}).end <= slab) ++part.number;
+      numbers.insert(part.number);
+    }
+    return numbers;
+  }
+
+  const Client& client_;
+  const StartField& field_;
+  const UploadOptions& options_;
+  Transfer transfer_;
+  std::vector<std::string> names_{"u", "v", "w"};
+  std::vector<Box> slabs_;
+  Range own_;                       // the numbers of the slabs that it is to send
+  std::optional<UploadNote> note_;  // a part needs none, since the leader knows its key
+  std::string upload_;
+  int fresh_starts_ = 0;
+  std::mutex reading_;
+};
 
 }  // namespace
 
 void send_slabs(Transfer& transfer, const std::string& upload, std::span<const Slab> slabs,
                 const std::function<Payload(Index number)>& open) {
   if (slabs.empty()) return;
-  std::counting_semaphore<> turns(std::clamp<Index>(
-      kBytesInMemory / std::max<Index>(slabs.front().bytes, 1), kLanes / 4, kLanes / 2));
+  const Index fitting = kBytesInMemory / std::max<Index>(slabs.front().bytes, 1);
+  std::counting_semaphore<> turns(fitting == 0 ? 2 : std::clamp(fitting, kLanes / 4, kLanes / 2));
   const auto take_turn = [&] {
     turns.acquire();
     return std::shared_ptr<void>(&turns, [](auto* held) { held->release(); });
@@ -213,60 +301,8 @@ void send_slabs(Transfer& transfer, const std::string& upload, std::span<const S
   });
 }
 
-std::string upload_velocity(const Client& client, const Grid& grid, ArraySource& velocity,
-                            std::uint64_t fingerprint, const std::vector<std::string>& scalars) {
-  std::vector<std::string> names{"u", "v", "w"};
-  names.insert(names.end(), scalars.begin(), scalars.end());
-  const Index count = std::ssize(names);
-  const std::vector<Box> slabs = slabs_of(grid.cells(), points_in_an_upload(grid) * 3 / count);
-  Transfer transfer(client);
-  UploadNote note(client.folder(), fingerprint);
-  std::string upload = note.earlier();
-  bool is_inherited = !upload.empty();
-  std::mutex reading;
-  const auto bytes_of_slab = [&](Index number) {
-    return count * slabs.at(number).size() * Index{sizeof(double)};
-  };
-  const auto open = [&](Index number) {
-    return velocity_over(slabs[number], velocity, names, reading);
-  };
-  // The leader has the last word, since a slab that it took may be lost while the others are sent.
-  for (int fresh_starts = 0, rounds = 0;;) {
-    const Json begun = open_upload(transfer, client,
-                                   {{"grid", grid},
-                                    {"slabs", slabs},
-                                    {"scalars", scalars},
-                                    {"resume", upload},
-                                    {"checksums", is_inherited}});
-    if (std::exchange(is_inherited, false) && !has_same_slabs(begun, bytes_of_slab, open)) {
-      upload.clear();
-      continue;
-    }
-    if (begun.at("upload") != upload) ++fresh_starts;
-    note.keep(upload = begun.at("upload"));
-    std::vector<Slab> missing;
-    for (const Index number : missing_in(begun, std::ssize(slabs)))
-      missing.push_back({number, bytes_of_slab(number)});
-    if (missing.empty()) {
-      note.discard();
-      return upload;
-    }
-    if (rounds == kMostRounds)
-      fail("the initial field could not be sent: the workers keep losing parts of it");
-    if (const std::size_t stored = slabs.size() - missing.size(); stored > 0)
-      client.announce(fmt::format("The upload goes on from {}%", 100 * stored / slabs.size()));
-    try {
-      send_slabs(transfer, upload, missing, open);
-      ++rounds;
-    } catch (const NotFound& lost) {
-      // A new leader must be told of the upload.
-      if (fresh_starts == kMostFreshStarts)
-        fail("the initial field could not be sent: {}", lost.what());
-    } catch (const BadInput&) {
-      note.discard();
-      throw;
-    }
-  }
+Uploaded upload_field(const Client& client, const StartField& field, const UploadOptions& options) {
+  return FieldSender(client, field, options).send();
 }
 
 }  // namespace millrace::inline client

@@ -1,8 +1,11 @@
 // Sending data to a cluster in slabs, each of which becomes a shard.
 #pragma once
 
+#include <set>
+
 #include "cluster/client/transfer.hpp"
-#include "grid/view.hpp"
+#include "files/import/start_field.hpp"
+#include "files/part.hpp"
 #include "saving/shard_upload.hpp"
 
 namespace millrace::inline client {
@@ -18,10 +21,22 @@ struct Slab {
 void send_slabs(Transfer& transfer, const std::string& upload, std::span<const Slab> slabs,
                 const std::function<Payload(Index number)>& open);
 
-// Sends u, v, w and the arrays named in `scalars`, and gives the upload's id. It goes on from an
-// interrupted upload with the same `fingerprint`, if what that has sent is still the same.
-std::string upload_velocity(const Client& client, const Grid& grid, ArraySource& velocity,
-                            std::uint64_t fingerprint,
-                            const std::vector<std::string>& scalars = {});
+struct UploadOptions {
+  // Tells this field from others. All the parts give the same.
+  std::uint64_t fingerprint = 0;
+  std::optional<Part> part;
+  // The part that has the first slab calls it before sending any. The other parts' slabs are kept
+  // however long that takes.
+  std::function<void()> check = [] {};
+};
+
+struct Uploaded {
+  std::string id;
+  std::set<Index> missing_parts;
+};
+
+// It goes on from an interrupted upload with the same fingerprint, if what that has sent is still
+// the same.
+Uploaded upload_field(const Client& client, const StartField& field, const UploadOptions& options);
 
 }  // namespace millrace::inline client

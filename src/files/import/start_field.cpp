@@ -176,7 +176,8 @@ StartField open_start_field(const Path& path, const Case& settings) {
     StartReport report = report_on(found.conversion, found.grid, settings);
     report.changes.insert(report.changes.begin(), found.changes.begin(), found.changes.end());
     report.is_converted = report.is_converted || found.has_left_its_frame;
-    return {found.grid, field, [field] { field->check_values(); }, found.scalars, report};
+    return {found.grid,    field,  [field] { field->check_values(); },
+            found.scalars, report, found.arrays->heights_at_once()};
   } catch (const std::runtime_error& error) {
     refuse(path, error);
   }

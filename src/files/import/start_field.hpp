@@ -20,6 +20,7 @@ struct StartField {
   // The names by which `arrays` also gives those of the case's scalars that the file holds.
   std::vector<std::string> scalars;
   StartReport report;
+  Index heights_at_once = 1;  // that a read of a few lines along z may span, and still be cheap
 };
 
 // `path` is an HDF5 field file, or a checkpoint of CaNS or its folder. A file that millrace

@@ -16,6 +16,8 @@ class StoredVelocity : public ArraySource {
   virtual void require_whole() const = 0;
   // Whether a part of that array that was never written could read as 0.
   virtual bool fills_with_zeros(std::string_view /*name*/) const { return true; }
+  // As in StartField.
+  virtual Index heights_at_once() const { return std::numeric_limits<Index>::max(); }
 };
 
 struct FoundField {

@@ -99,6 +99,8 @@ class FieldFile : public StoredVelocity {
     (velocity_.contains(key) ? velocity_ : scalars_).at(key).read(into);
   }
 
+  Index heights_at_once() const override { return velocity_.at("u").heights_at_once(); }
+
   bool fills_with_zeros(std::string_view name) const override {
     const std::string key(name);
     return (velocity_.contains(key) ? velocity_ : scalars_).at(key).variable().fills_with_zeros();

@@ -102,6 +102,12 @@ void StoredComponent::read(const View& into) {
       copy(kept(all.intersect({{j, j + tile_height_}, {k, k + tile_width_}, all.x})), into);
 }
 
+Index StoredComponent::heights_at_once() const {
+  if (tile_height_ == 0) return axis(0).size;
+  return std::max(tile_height_,
+                  most_points_ / (std::min(tile_width_, axis(1).size) * axis(2).size));
+}
+
 StoredComponent::Tile StoredComponent::load(const Box& box) const {
   std::vector<Range> part(3);
   part[place_[0]] = box.y;

@@ -22,6 +22,8 @@ class StoredComponent {
   // Quickest when the reads rise in y: each chunk is then expanded once, if a layer of chunks fits
   // in a small share of the memory.
   void read(const View& into);
+  // Reads that go along z may span so many heights, and still expand each chunk only once.
+  Index heights_at_once() const;
 
  private:
   struct Tile {

@@ -11,8 +11,9 @@
 namespace millrace::leader {
 namespace {
 
-constexpr double kIdleSeconds = 600;    // between slabs, or before a job takes the upload
-constexpr double kRecordSeconds = 2;    // a large manifest is costly to store for each slab
+constexpr double kIdleSeconds = 600;  // between slabs, or before a job takes the upload
+constexpr double kRecordSeconds = 2;  // a large manifest is costly to store for each slab
+constexpr double kRecordSecondsOfASlab = 0.002;
 constexpr Index kMostCells = 1 << 20;   // along one axis
 constexpr Index kMostOpenUploads = 16;  // for one user
 
@@ -23,6 +24,24 @@ Dataset* dataset_of(Cluster& cluster, const JobId& upload, const std::string& us
                      entry->first.kind == DatasetKind::upload && entry->second.next.user == user &&
                      !entry->second.deleted;
   return found ? &entry->second : nullptr;
+}
+
+// The name of each upload that has a key begins with this. It is empty if the request has none.
+std::string prefix_for(const Request& request) {
+  const auto key = field<std::string>(request.body, "key");
+  return key ? fmt::format("k{:016x}", checksum(bytes_of(request.user + ' ' + *key))) : "";
+}
+
+// The upload that the request would go on with, or an empty name.
+JobId earlier_upload(const Cluster& cluster, const Request& request) {
+  const std::string prefix = prefix_for(request);
+  if (prefix.empty()) return request.body.value("resume", "");
+  for (const auto& [name, upload] : cluster.uploads)
+    if (name.starts_with(prefix) && upload.user == request.user) return name;
+  for (const auto& [id, dataset] : cluster.datasets)
+    if (id.job.starts_with(prefix) && !dataset.deleted && dataset.next.user == request.user)
+      return id.job;
+  return "";
 }
 
 bool is_whole(const Manifest& manifest) {
@@ -226,9 +245,18 @@ Json begin_upload(Cluster& cluster, const Request& request) {
                 plan_of_velocity(request.body.at("grid"), request.body.at("slabs"),
                                  request.body.value("scalars", std::vector<std::string>())),
                 cluster.now};
-  const JobId earlier = request.body.value("resume", "");
-  if (Dataset* const dataset = dataset_of(cluster, earlier, request.user);
-      dataset != nullptr && is_part_of(dataset->next.manifest, upload.plan)) {
+  const JobId earlier = earlier_upload(cluster, request);
+  Dataset* const dataset = dataset_of(cluster, earlier, request.user);
+  if (!earlier.empty() && !prefix_for(request).empty()) {
+    Upload* const open = find(cluster.uploads, earlier);
+    if (!is_part_of(open != nullptr ? open->plan : dataset->next.manifest, upload.plan))
+      throw BadInput("another part of this upload has another grid, or cuts it into other slabs");
+    if (dataset == nullptr) {
+      open->touched_at = cluster.now;
+      return progress_of(cluster, earlier, *open);
+    }
+  }
+  if (dataset != nullptr && is_part_of(dataset->next.manifest, upload.plan)) {
     upload.plan.id = dataset->next.manifest.id;
     Upload& resumed = cluster.uploads[earlier];
     record(cluster, resumed);
@@ -259,7 +287,7 @@ Json begin_upload(Cluster& cluster, const Request& request) {
                     fmt::format("a user may have {} unfinished uploads at once", kMostOpenUploads));
   require_room_for(cluster, bytes_to_come(cluster, upload.plan), "the start field");
   upload.plan.id = new_upload_id(cluster, Step());
-  const JobId name = upload.plan.id.job;
+  const JobId name = upload.plan.id.job.insert(0, prefix_for(request));
   return progress_of(cluster, name, cluster.uploads[name] = std::move(upload));
 }
 
@@ -316,7 +344,10 @@ Json take_slab(Cluster& cluster, const Request& request) {
   upload.has_unrecorded = true;
   if (has_had_every_slab(cluster, upload) || cluster.now >= upload.record_due) {
     record(cluster, upload);
-    upload.record_due = cluster.now + kRecordSeconds;
+    upload.record_due =
+        cluster.now +
+        std::max(kRecordSeconds,
+                 kRecordSecondsOfASlab * static_cast<double>(dataset->next.manifest.shards.size()));
   }
   return Json::object();
 }
