@@ -37,5 +37,4 @@ A worker reads the parts twice and compares checksums, since the parts are then 
 ## Left
 
 A job that stops keeps the few datasets that it has then. Records of 0.3.0 are not joined: they depend on the layout, and may overlap.
-Records from before the coordinators were last all down [are not joined either](bugs/join-deletes-what-a-backup-names.md).
-A copy of a running coordinator's disk leaves no such trace, so it may name parts that are gone.
+A backup may name parts that are gone, and those are [split off again](splitting-joins.md).

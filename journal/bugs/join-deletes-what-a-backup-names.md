@@ -6,12 +6,10 @@
 
 **Cause.** The parts had been deleted after their join. The restored leader did not know the joined dataset, and had that deleted too.
 
-**Fix.** A backup is taken while the coordinator is stopped. So the ledger notes the first term after all coordinators were down, and no
-dataset of an earlier term is joined. Each such outage leaves a job the few datasets that it has then, until `archive` takes them.
+**Fix.** The restored leader has the joined dataset [split again](../splitting-joins.md). A first fix only left unjoined whatever
+was older than the coordinators' last outage. That missed a copy of a running coordinator, and left a few more datasets with each outage.
 
-| Other option, not built | Why not |
-| --- | --- |
-| No joins under a lone coordinator | Its memory would grow with each save again |
-| Workers keep joined manifests, and a restored leader adopts them | It would also cover copies of a running coordinator. But it needs a new file and message, and a way to cut a dataset back to the restored job's step |
+A second bug showed on the way. `accept-loss` moves a job's attempt beyond any that the workers' files name, and took a joined
+dataset's number, over 10^9, for one. The job's later records would have passed for abandoned joins, which are deleted.
 
-**Test.** `test_records_that_a_backup_may_name_are_not_joined`.
+**Tests.** `test_a_copy_of_a_running_coordinator_gets_back_what_was_joined_since`, and `Splits`.

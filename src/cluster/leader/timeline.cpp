@@ -89,7 +89,9 @@ Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
   const auto note = [&](const auto& id) {
     latest_attempts_[id.job] = std::max(latest_attempts_[id.job], id.attempt);
   };
-  if (heartbeat.inventory) std::ranges::for_each(*heartbeat.inventory, note);
+  if (heartbeat.inventory)
+    for (const DatasetId& id : *heartbeat.inventory)
+      if (!term_that_joins(id)) note(id);
   for (const AttemptReport& report : heartbeat.ranks) note(report.id);
   return Standing::ahead;
 }

@@ -45,6 +45,7 @@ class Splits : public testing::TestWithParam<Index> {
       EXPECT_EQ(recorded_in(*world_.store.manifest(id)).first, std::exchange(reached, id.step));
     }
     EXPECT_EQ(reached, std::ranges::max(copy_.kept, {}, &DatasetId::step).step);
+    EXPECT_LT(world_.status(job_)["attempt"], 100);
     expect_nothing_else();
   }
   void expect_nothing_else() const {
