@@ -34,6 +34,12 @@ Three rules keep it out of everything else's way:
 
 A worker reads the parts twice and compares checksums, since the parts are then deleted.
 
+## A pause in the joins
+
+A model once saw no join for 5,000 steps after a worker's kill, on an overloaded machine. Four more kills gave pauses of 6 to 7 s, so it was not
+reproduced. But a join could begin only if no save was being committed at the leader's round, which is seldom when commits are slower than saves.
+It now waits only for the last join's adoption. In the simulation, with a save each step, commits of up to 1.5 s and 30 kills, the longest pause fell from 29 s to 20 s.
+
 ## Left
 
 A job that stops keeps the few datasets that it has then. Records of 0.3.0 are not joined: they depend on the layout, and may overlap.

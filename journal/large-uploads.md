@@ -21,3 +21,8 @@ keep, and such a file gets thinner layers, at the price of longer assignments.
 
 Parts share an upload by a key, which begins the upload's name. So a new leader finds it with no new record. The checks of a field's
 values need all of it, so one part makes them, before it sends a slab without which no job can be made. That reading is now the limit.
+
+## A trial
+
+In the leader's simulation, with 4,000 workers and no real bytes, 10,240 x 1,536 x 6,400 points made 8,064 slabs and a request of 0.4 MB.
+All were taken, and a job on 64 x 60 ranks started from them. The rank that was looked at was told of 256 slabs.

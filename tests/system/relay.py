@@ -32,8 +32,8 @@ def relayed(cluster, folder, hook, direct=False):
         for api in apis:
             with contextlib.suppress(OSError), contextlib.closing(api.connect()) as connection:
                 response = api.send(method, path, body, headers, connection).getresponse()
-                if response.status != 503:
-                    answer = response.read()
+                answer = response.read()
+                if response.status != 503 or b'"postponed"' in answer:
                     if b"directory" in answer and not direct:
                         answer = re.sub(rb"127\.0\.0\.1:\d{5}", b"%s:%05d" % refusing, answer)
                     return response.status, answer

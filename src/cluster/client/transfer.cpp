@@ -48,7 +48,9 @@ void Transfer::persist(const std::function<void(Client&)>& requests) {
 
 void Transfer::wait_or_rethrow(const Unreachable& error) {
   std::unique_lock lock(mutex_);
-  if (!carried_at_ || monotonic_seconds() - *carried_at_ > kLongestStallSeconds) throw;
+  if (dynamic_cast<const Postponed*>(&error) == nullptr &&
+      (!carried_at_ || monotonic_seconds() - *carried_at_ > kLongestStallSeconds))
+    throw;
   if (!std::exchange(is_waiting_, true)) model_.announce(fmt::format("Waiting: {}", error.what()));
   lock.unlock();
   std::this_thread::sleep_for(kRetryPause);

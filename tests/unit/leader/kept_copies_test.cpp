@@ -251,7 +251,7 @@ TEST_F(KeptCopies, RecordsThatTheTargetHasStayAsItHasThemHoweverLongItIsDown) {
   EXPECT_LT(most_datasets_until(1600), 420);
   Step reached;
   for (const DatasetId& id : world_.store.kept)
-    if (target_.has_sound(status()["kept"]["place"], id))
+    if (id.kind == DatasetKind::records && target_.has_sound(status()["kept"]["place"], id))
       reached = reached + (id.step - recorded_in(*world_.store.manifest(id)).first);
   EXPECT_EQ(reached.value, kept());
 }

@@ -92,9 +92,17 @@ Parts choose_parts(const Cluster& cluster, const Job& job) {
   return parts;
 }
 
+// Until that is durable, its parts are still listed, and would be joined a second time.
+bool is_adopting_a_join(const Cluster& cluster, const Job& job) {
+  return std::ranges::any_of(output_of(cluster, job), [](const Dataset* dataset) {
+    return !dataset->next.replaces.empty() && !dataset->durable->kept;
+  });
+}
+
 void begin_join(Cluster& cluster, Job& job) {
   const Step saved = job.durable->progress.saved();
-  if (std::exchange(job.joins_as_of, saved) == saved) return;
+  if (job.joins_as_of == saved || is_adopting_a_join(cluster, job)) return;
+  job.joins_as_of = saved;
   const Parts parts = choose_parts(cluster, job);
   if (parts.empty()) return;
   Join join{{.began = cluster.steady_date()}, JoinPlan(parts)};
@@ -203,8 +211,7 @@ void tend_joins(Cluster& cluster) {
     entry = goes_on ? std::next(entry) : cluster.joins.erase(entry);
   }
   for (auto& [id, job] : cluster.jobs)
-    if (job.run && job.durable && !job.is_rebuild() && !cluster.joins.contains(id) &&
-        job.durable->progress.save == job.progress().save)
+    if (job.run && job.durable && !job.is_rebuild() && !cluster.joins.contains(id))
       begin_join(cluster, job);
   tend_join_manifests(cluster);
   tend_splits(cluster);
