@@ -69,7 +69,7 @@ JoinSource source_in_joined(const Manifest& joined, const ShardRecord& of_part,
   JoinSource source{joined.id, {}, std::move(rows_before)};
   std::ranges::copy_if(
       joined.shards, std::back_inserter(source.shards),
-      [&](const ShardRecord& shard) { return meet(shard.pieces, of_part.pieces); });
+      [&](const ShardRecord& shard) { return meet(shard.pieces.kept(), of_part.pieces.kept()); });
   return source;
 }
 

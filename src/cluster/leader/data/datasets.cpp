@@ -375,10 +375,6 @@ void doubt_all_copies(Cluster& cluster, const NodeName& node) {
     if (!dataset.deleted) doubt_copies(cluster, dataset, node);
 }
 
-Index depth_of(const Placement& placement) {
-  return std::ssize(placement.holders) + 1 - std::max<Index>(placement.data_fragments, 1);
-}
-
 bool has_copy(const Placement& placement, const NodeName& node) {
   return placement.owner == node || std::find(placement.holders.begin(), placement.holders.end(),
                                               node) != placement.holders.end();

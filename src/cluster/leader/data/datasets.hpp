@@ -76,8 +76,6 @@ bool is_lost(const Cluster& cluster, const DatasetRecord& record, const ShardRec
 void doubt_copies(const Cluster& cluster, Dataset& dataset, const NodeName& node);
 void doubt_all_copies(Cluster& cluster, const NodeName& node);
 
-// The workers that can be lost while every place has a sound copy.
-Index depth_of(const Placement& placement);
 bool has_copy(const Placement& placement, const NodeName& node);
 bool has_copy(const Manifest& manifest, const NodeName& node);
 // The shards of which `next` gives the node a copy.
