@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <complex>
+#include <numbers>
 
+#include "base/portable_math.hpp"
 #include "case/bisection.hpp"
 #include "case/drives.hpp"
 #include "case/scales.hpp"
@@ -14,6 +17,12 @@ namespace {
 constexpr double kCaughtUp = 0.02;
 // Eddies outlive the trough of a pulsation, so a flow counts as having this part of its mean drive.
 constexpr double kLeastOfPulsation = 1.0 / 3;
+// Where the bulk is held, momentum only moves within the channel, and the profile settles this many
+// times as fast. They are the ratios of the slowest laminar modes.
+constexpr double kHasteOfSliding = 4;
+constexpr double kHasteUnderFlowRate = 8;
+
+using Complex = std::complex<double>;  // u + i w
 
 // That whose steady flow has the bulk velocity of `time`. The bulk gains the true gradient, less
 // that one. The implicit steps shorten towards `time`, since the flow forgets.
@@ -42,11 +51,60 @@ double drive_reached(const Case& settings, double time) {
                                      : gradient_reached(settings, time);
 }
 
+// Z - V at `time`, where V is that velocity, and dZ/dt = -rate (Z - V).
+Complex lag_behind(const std::optional<VelocityInTime>& velocity, double time, Complex rate) {
+  const auto left_since = [&](double then) {
+    const Complex power = -rate * std::max(time - then, 0.0);
+    return portable::exp(power.real()) *
+           Complex(portable::cos(power.imag()), portable::sin(power.imag()));
+  };
+  Complex lag;
+  for (std::size_t axis = 0; velocity && axis < velocity->size(); ++axis) {
+    const std::vector<Polyline::Point>& points = velocity->at(axis).points();
+    for (std::size_t n = 1; n < points.size(); ++n) {
+      const Polyline::Point from = points[n - 1], to = points[n];
+      const double slope = (to[1] - from[1]) / (to[0] - from[0]);
+      lag += (axis == 0 ? Complex(slope) : Complex(0, slope)) *
+             (left_since(from[0]) - left_since(to[0])) / rate;
+    }
+  }
+  return lag;
+}
+
+// Gives `steady` the walls and the wind that the flow has reached. Friction draws it after them,
+// and it circles a new wind in an inertial oscillation.
+void lag_walls_and_wind(const Drives& drives, double time, Case& steady) {
+  FlowSettings& flow = steady.flow;
+  const double speed = std::abs(stirring_speed(steady)), friction = flow.expected_friction_velocity;
+  const double rate = std::max(std::numbers::pi * std::numbers::pi / 4 * flow.viscosity,
+                               speed > 0 ? friction * friction / speed : 0);
+  const double coriolis = 2 * flow.rotation[1];
+  const auto add = [&](InPlane& velocity, Complex lag) {
+    if (norm(InPlane{lag.real(), lag.imag()}) >
+        kCaughtUp * (speed > 0 ? speed : drives.greatest_speed))
+      velocity = {velocity[0] + lag.real(), velocity[1] + lag.imag()};
+  };
+  // Half of the upper wall's, plus `sign` times half of the lower one's.
+  const auto lag_of_walls = [&](double sign, double haste) {
+    const double own = haste * rate + std::abs(coriolis);
+    return 0.5 * (lag_behind(drives.walls[steady.walls.open ? 0 : 1], time, own) +
+                  sign * lag_behind(drives.walls[0], time, own));
+  };
+  const Complex shared = lag_of_walls(1, flow.bulk_velocity ? kHasteUnderFlowRate : 1);
+  const Complex sliding = lag_of_walls(-1, kHasteOfSliding);
+  add(steady.walls.bottom_velocity, shared - sliding);
+  if (!steady.walls.open) add(steady.walls.top_velocity, shared + sliding);
+  if (flow.geostrophic_wind)
+    add(*flow.geostrophic_wind, lag_behind(drives.wind, time, {rate, -coriolis}));
+  expect_velocities(steady);
+}
+
 }  // namespace
 
 Case flow_reached_at(const Case& settings, double time) {
   Case steady = steady_at(settings, time);
   const Drives& drives = drives_of(settings);
+  if (drives.wind || drives.walls[0] || drives.walls[1]) lag_walls_and_wind(drives, time, steady);
   if (drives.wind || (!drives.along_x && !drives.pulsation)) return steady;
   double reached = drive_reached(without_pulsation(settings), time);
   if (drives.pulsation && reached != 0)

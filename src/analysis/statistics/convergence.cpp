@@ -38,6 +38,9 @@ constexpr double kGainOfACutPastHalf = 4;
 constexpr Index kShortBatchesInOne = 3;
 constexpr double kMarginOfFloor = 1.1, kLackOfOneTurnover = 0.2;
 
+// When the bulk veers, the flow at the walls and their stress follow it by about this part.
+constexpr double kVeerAtWall = 0.5;
+
 constexpr double kUsualFrictionError = 0.005;
 constexpr double kLeastBalanceLimit = 0.02;
 
@@ -138,12 +141,13 @@ class Judge {
                      : convection_until(settings_, found_.total.last_time);
   }
 
+  PulseFit pulse() const { return {settings_, windows_, std::span(places_).subspan(kept_.begin)}; }
+
   void average_from(Index first) {
     kept_ = {first, std::ssize(places_)};
     found_.windows = {places_[first], places_.back() + 1};
     found_.total = windows_.total(found_.windows);
-    course_ =
-        Course(settings_, weights_, without_pulse(totals_, settings_, windows_, places_, kept_));
+    course_ = Course(settings_, weights_, pulse().levelled(totals_, places_));
     stress_ = stress_along_mean();
     found_.friction_velocity = std::sqrt(stress_.mean(kept_));
     found_.re_tau = found_.friction_velocity / settings_.flow.viscosity;
@@ -278,7 +282,33 @@ class Judge {
     }
     if (tests_bulk) found_.bulk_error = found_.widening * error;
     found_.friction_error = found_.widening * error_from(batches, friction);
-    if (sheared_) found_.re_tau_error = *found_.friction_error * found_.re_tau;
+    if (!sheared_) return;
+    found_.re_tau_error = *found_.friction_error * found_.re_tau;
+    if (settings_.flow.rotation[kV] == 0) measure_veer_error();
+  }
+
+  // Only friction holds the bulk along z, which therefore remembers for dozens of turnovers. What
+  // pushes it is the angle between it and the walls' stress, and that forgets quickly.
+  void measure_veer_error() {
+    const double height = height_of(settings_.grid),
+                 stress = kVeerAtWall * friction_walls_ * stress_.mean(kept_);
+    const Series flow = course_.series_of([](const WindowTotals& own) { return own.flow[0]; });
+    const double momentum =
+        std::max(std::abs(flow.mean(kept_)),
+                 height * norm(sliding_velocity(steady_at(settings_, found_.total.last_time))));
+    if (momentum == 0) return;
+    const Series angle = course_.series_of([&](const WindowTotals& own) {
+      return own.flow[1] / momentum - (own.stress[0][1] + own.stress[1][1]) / stress;
+    });
+    std::vector<double> estimates(found_.batches);
+    for (Index batch = 0; batch < found_.batches; ++batch)
+      estimates[batch] = angle.mean(kept_, kept_.part(batch, found_.batches));
+    // The mean over a few such memories has only this part of a long mean's variance.
+    const double memories = found_.turnovers / turnover_speed_ * stress / momentum;
+    const double part = 1 - (1 - portable::exp(-memories)) / memories;
+    found_.veer_error =
+        found_.widening * jackknife_error(estimates) * std::sqrt(std::max(part, 0.0));
+    found_.speed_past_walls = momentum / height;
   }
 
   // The total stress's largest departure from the straight line between the walls. Samples of
@@ -288,13 +318,16 @@ class Judge {
     const Index ny = grid.ny();
     std::vector<MeanMomentum> means(ny);
     bool along_z = has_skewed_stress(settings_);
-    for (const Index place : std::span(places_).subspan(kept_.begin)) {
-      own_.add_momentum(place, windows_.all[place], found_.total.weight, means);
+    Window joined;
+    for (Index n = kept_.begin; const double gain : pulse().gains()) {
+      const Index place = places_[n++];
+      own_.add_momentum(place, windows_.all[place], gain, found_.total.weight, means);
+      joined.join(windows_.all[place], gain);
       along_z = along_z && windows_.has_every_sample(Statistic::spanwise_flux, place);
     }
     sum_(values_of(std::span(means)));
     if (!sheared_ || !has_something_to_judge()) return std::nullopt;
-    const Case averaged = with_walls_shifted(settings_, found_.total.mean_wall_shifts());
+    const Case averaged = with_walls_shifted(settings_, joined.mean_wall_shifts());
     const std::vector<double> x = shear_stresses(means, averaged, 0).total,
                               z = shear_stresses(means, averaged, 1).total;
     double largest = 0;
@@ -384,6 +417,15 @@ class Judge {
 };
 
 }  // namespace
+
+InPlane Convergence::least_errors(const Case& settings, Index j, double u) const {
+  const std::size_t side = settings.grid.y(j) > 0 ? 1 : 0;
+  const double past_wall =
+      std::abs(u - wall_velocity_at(settings, side, 0)[0] - total.mean_wall_shifts().at(side)[0]);
+  const double outer = veer_error > 0 ? past_wall / speed_past_walls : 0;
+  return {bulk_error.value_or(0) * past_wall,
+          veer_error * std::lerp(kVeerAtWall, 1.0, outer * outer) * past_wall};
+}
 
 Index most_values_to_judge(const Grid& grid) {
   return std::max(kMostWindows * kValuesIn<WindowTotals>, grid.ny() * kValuesIn<MeanMomentum>);

@@ -15,6 +15,10 @@ struct TimeSpan {
 };
 
 struct Convergence {
+  // Of the means of u and w at a place in plane j whose mean u is that. The whole flow wanders with
+  // a bulk velocity that nothing holds, too slowly for a place's own batches to show.
+  InPlane least_errors(const Case& settings, Index j, double u) const;
+
   Range windows;  // those averaged
   Window total;
   std::optional<double> transient_end;  // if windows before this time were left out unasked
@@ -33,6 +37,10 @@ struct Convergence {
   // Relative to the bulk velocity past the walls. Only where a fixed gradient sets the friction, so
   // that the verdict tests this in its place.
   std::optional<double> bulk_error;
+  // Of the bulk's direction, in radians, and the speed past the walls to which that refers. Both
+  // are 0 without error bars, or if rotation holds the direction.
+  double veer_error = 0;
+  double speed_past_walls = 0;
 
   bool converged = false;
   std::optional<double> time_needed;  // simulated time; an estimate

@@ -165,10 +165,13 @@ void LocalAverage::complete(const double* place, Index number, LocalPart& part) 
   for (Index batch = 0; batch < batches(); ++batch)
     evaluate(place, batches_[batch], without_batch_[batch]);
   const Index count = std::ssize(quantities_);
+  const Index j = part.places.y.begin + number / (part.places.z.size() * part.places.x.size());
   for (Index n = 0; n < phases_shown_ * count; ++n) {
     for (Index batch = 0; batch < batches(); ++batch) estimates_[batch] = without_batch_[batch][n];
-    const double error =
-        batches_.empty() ? kUnknown : whole_.widening * jackknife_error(estimates_);
+    double error = batches_.empty() ? kUnknown : whole_.widening * jackknife_error(estimates_);
+    if (const Index own = n % count; own == kOfU || own == kOfW)
+      error = std::max(
+          error, whole_.least_errors(settings_, j, values_[n - own + kOfU])[own == kOfU ? 0 : 1]);
     LocalPart::Numbers& numbers = part.quantities[n % count];
     numbers.values[n / count * part.places.size() + number] = values_[n];
     numbers.errors[n / count * part.places.size() + number] = error;

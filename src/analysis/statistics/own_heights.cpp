@@ -87,11 +87,11 @@ void OwnHeights::add_height(Index j, Index window, const Window& samples,
   }
 }
 
-void OwnHeights::add_momentum(Index place, const Window& window, double weight,
+void OwnHeights::add_momentum(Index place, const Window& window, double gain, double weight,
                               std::span<MeanMomentum> means) const {
   const auto add = [&](InPlane& mean, double x, double z) {
-    mean[0] += x / weight;
-    mean[1] += z / weight;
+    mean[0] += gain * x / weight;
+    mean[1] += gain * z / weight;
   };
   const bool has_vw = !spanwise_flux_.box.empty() && spanwise_flux_.box.z.contains(place);
   for (Index j = moments_.box.y.begin; j < moments_.box.y.end; ++j) {

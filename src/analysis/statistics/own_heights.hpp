@@ -25,8 +25,9 @@ class OwnHeights {
 
   // The mean flow is taken past the walls, and without what their swing leaves in it.
   WindowTotals totals(Index place, const Window& window) const;
-  // Divides the window's sums by `weight`. `means` has an entry for every height of the grid.
-  void add_momentum(Index place, const Window& window, double weight,
+  // Adds the window's sums, times `gain`, over `weight`. `means` has an entry for every height of
+  // the grid.
+  void add_momentum(Index place, const Window& window, double gain, double weight,
                     std::span<MeanMomentum> means) const;
 
  private:

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "analysis/statistics/bulky_quantities.hpp"
+#include "analysis/statistics/pulse.hpp"
 #include "analysis/statistics/scalar_quantities.hpp"
 #include "analysis/statistics/wall_quantities.hpp"
 #include "analysis/statistics/walls.hpp"
@@ -21,17 +22,23 @@ Index rows_of(const StatisticKind& kind, const Case& settings) {
   return rows;
 }
 
-// Adds the mean rows of some slots to `means`. Each slot is one of the view's z.
-void append_means(const ConstView& sums, std::span<const Index> slots,
+struct CountedSlot {
+  Index slot;  // one of the sums' z
+  double gain = 1;
+};
+
+// Adds the mean rows of some slots to `means`.
+void append_means(const ConstView& sums, std::span<const CountedSlot> slots,
                   const std::vector<double>& weights, std::vector<double>& means) {
   double weight = 0;
-  for (const Index slot : slots) weight += weights[slot];
+  for (const auto [slot, gain] : slots) weight += gain * weights[slot];
   if (weight == 0) return;
   for (Index row = sums.box.y.begin; row < sums.box.y.end; ++row) {
     means.resize(means.size() + sums.box.x.size());
     const std::span<double> mean = std::span(means).last(sums.box.x.size());
-    for (const Index slot : slots)
-      for (std::size_t i = 0; i < mean.size(); ++i) mean[i] += sums.line(row, slot)[i] / weight;
+    for (const auto [slot, gain] : slots)
+      for (std::size_t i = 0; i < mean.size(); ++i)
+        mean[i] += gain * sums.line(row, slot)[i] / weight;
   }
 }
 
@@ -81,13 +88,16 @@ Statistics::Statistics(const Case& settings, Windows windows, ArraySource& array
       windows_.push_back(stored_.all[place]);
     }
 
-  quantities_ = quantities_of(average({0, std::ssize(places_)}), with_wind_of(total(), settings));
+  quantities_ = quantities_of(average(PulseFit(settings, stored_, places_).gains()),
+                              with_wind_of(total(), settings));
   for (Quantity& quantity : quantities_) {
     quantity.errors.assign(quantity.values.size(), kUnknown);
     if (places_.empty()) quantity.values = quantity.errors;
   }
-  if (convergence_.batches > 0) estimate_errors();
-  if (convergence_.bulk_error) widen_errors_of_free_mean();
+  if (convergence_.batches > 0) {
+    estimate_errors();
+    widen_errors_of_free_mean();
+  }
   withhold_spoilt(quantities_);
   if (may_keep_a_pattern_of_rolls(settings)) bulk_velocity_error_ = kUnknown;
 }
@@ -97,19 +107,21 @@ void Statistics::withhold_spoilt(std::span<Quantity> quantities) const {
   for (Quantity& quantity : quantities) withhold(quantity, settings_);
 }
 
-// Under a fixed gradient the whole profile wanders with the bulk velocity, too slowly for its own
-// batches to show.
 void Statistics::widen_errors_of_free_mean() {
-  const double share = convergence_.bulk_error.value(),
-               wall =
-                   mean_wall_velocity(with_walls_shifted(settings_, total().mean_wall_shifts()))[0];
-  bulk_velocity_error_ = std::max(bulk_velocity_error_, share * std::abs(bulk_velocity() - wall));
+  const double share = convergence_.bulk_error.value_or(0);
+  bulk_velocity_error_ =
+      std::max(bulk_velocity_error_, convergence_.least_errors(settings_, 0, bulk_velocity())[0]);
   for (Quantity& quantity : quantities_) {
-    const bool is_u = quantity.name == "u_mean" || quantity.name == "folded/u_mean";
-    if (!is_u && !quantity.name.ends_with("moments/speed")) continue;
-    for (std::size_t j = 0; j < quantity.errors.size(); ++j)
+    const std::string group = quantity.name.starts_with("folded/") ? "folded/" : "";
+    const bool is_u = quantity.name == group + "u_mean",
+               is_speed = quantity.name == group + "moments/speed";
+    if (!is_u && !is_speed && quantity.name != group + "moments/w_mean") continue;
+    const std::vector<double>& u = find(group + "u_mean")->values;
+    for (Index j = 0; j < std::ssize(u); ++j)
       quantity.errors[j] =
-          std::max(quantity.errors[j], share * std::abs(quantity.values[j] - (is_u ? wall : 0)));
+          std::max(quantity.errors[j],
+                   is_speed ? share * quantity.values[j]
+                            : convergence_.least_errors(settings_, j, u[j])[is_u ? 0 : 1]);
   }
 }
 
@@ -143,27 +155,34 @@ Statistics::Stored Statistics::read(const StatisticKind& kind, Range slots,
   return stored;
 }
 
-Averages Statistics::average(Range windows, Range left_out) const {
+Averages Statistics::average(Range windows) const {
+  std::vector<double> gains(windows_.size());
+  std::fill_n(gains.begin() + windows.begin, windows.size(), 1.0);
+  return average(gains);
+}
+
+Averages Statistics::average(std::span<const double> gains) const {
   Averages averages{{}, symmetry_};
   for (const StatisticKind& kind : kStatisticKinds) {
     if (kind.bulky) continue;
     const Stored& stored = sums_(kind.statistic());
     std::vector<double>& means = averages(kind.statistic());
-    std::vector<Index> slots;
-    for (Index window = windows.begin; window < windows.end; ++window)
-      if (!left_out.contains(window) && stored.box.z.contains(places_[window]) &&
+    std::vector<CountedSlot> slots;
+    for (std::size_t window = 0; window < gains.size(); ++window)
+      if (gains[window] != 0 && stored.box.z.contains(places_[window]) &&
           stored_.weights(kind.statistic())[places_[window]] > 0)
-        slots.push_back(places_[window]);
+        slots.push_back({places_[window], gains[window]});
     append_means(stored.view(), slots, stored_.weights(kind.statistic()), means);
     if (!kind.costly) means.resize(stored.box.y.size() * stored.box.x.size());
   }
-  if (has_unsteady_mean(settings_) && !windows.empty() &&
-      !stored_.has_every_sample(Statistic::plane_moments, places_[windows.begin]))
+  const auto first = std::ranges::find_if(gains, [](double gain) { return gain != 0; });
+  if (has_unsteady_mean(settings_) && first != gains.end() &&
+      !stored_.has_every_sample(Statistic::plane_moments, places_[first - gains.begin()]))
     averages(Statistic::plane_moments) =
         plane_moments_from(averages(Statistic::budgets), settings_.grid.ny());
   Window joined;
-  for (Index window = windows.begin; window < windows.end; ++window)
-    if (!left_out.contains(window)) joined.join(windows_[window]);
+  for (std::size_t window = 0; window < gains.size(); ++window)
+    if (gains[window] != 0) joined.join(windows_[window], gains[window]);
   add_swing(joined.mean_phase(), averages);
   averages.wall_shifts = joined.mean_wall_shifts();
   averages.walls_change = walls_change_within(settings_, joined.first_time, joined.last_time);
@@ -184,9 +203,10 @@ void Statistics::estimate_errors() {
   const Range all{0, std::ssize(windows_)};
   const Index batches = convergence_.batches;
   const Case averaged = with_wind_of(total(), settings_);
+  const PulseFit pulse(settings_, stored_, places_);
   std::vector<std::vector<Quantity>> partial(batches);
   for (Index batch = 0; batch < batches; ++batch)
-    partial[batch] = quantities_of(average(all, all.part(batch, batches)), averaged);
+    partial[batch] = quantities_of(average(pulse.gains(all.part(batch, batches))), averaged);
 
   // A statistic that began after the others, or is rare, may lack samples in some batches.
   std::vector<std::vector<Quantity>> alone(batches);
@@ -237,13 +257,14 @@ void Statistics::add_bulky(ArraySource& arrays) {
     const Range range =
         stored_.slots_within(convergence_.windows, windows_in_slot(kind), &Window::budget_samples)
             .intersect({0, std::ssize(weights)});
-    std::vector<Index> slots;
+    std::vector<CountedSlot> slots;
     for (Index slot = range.begin; slot < range.end; ++slot)
-      if (weights[slot] > 0) slots.push_back(slot);
+      if (weights[slot] > 0) slots.push_back({slot});
     if (slots.empty()) continue;
     if (kind.statistic() == Statistic::spectrograms)
-      bulky_total_ = stored_.total(convergence_.windows.intersect(
-          {slots.front() * windows_in_slot(kind), (slots.back() + 1) * windows_in_slot(kind)}));
+      bulky_total_ = stored_.total(
+          convergence_.windows.intersect({slots.front().slot * windows_in_slot(kind),
+                                          (slots.back().slot + 1) * windows_in_slot(kind)}));
 
     const Index width = kind.width(settings_);
     const Index at_once = ceil_div(kValuesAtOnce, range.size() * width);
@@ -263,7 +284,7 @@ void Statistics::add_bulky(ArraySource& arrays) {
 
 std::vector<Quantity> Statistics::quantities_of_window(Index window) const {
   std::vector<Quantity> quantities =
-      quantities_of(average({window, window + 1}), with_wind_of(windows_[window], settings_));
+      quantities_of(average(Range{window, window + 1}), with_wind_of(windows_[window], settings_));
   withhold_spoilt(quantities);
   return quantities;
 }

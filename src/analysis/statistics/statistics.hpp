@@ -55,8 +55,8 @@ class Statistics {
 
   Stored read(const StatisticKind& kind, Range slots, ArraySource& arrays) const;
   void forget_evenly_spaced_costly_samples();
-  // Both count among `windows()`.
-  Averages average(Range windows, Range left_out = {}) const;
+  Averages average(Range windows) const;                  // they count among `windows()`
+  Averages average(std::span<const double> gains) const;  // as PulseFit gives them
   void add_swing(std::optional<Phasor> known, Averages& averages) const;
   void estimate_errors();
   void widen_errors_of_free_mean();

@@ -46,19 +46,19 @@ Index scattered_place(Index run, Index length) {
 
 }  // namespace
 
-void Window::join(const Window& later) {
+void Window::join(const Window& later, double gain) {
   if (later.samples == 0) return;
   if (samples == 0) first_time = later.first_time;
   last_time = later.last_time;
   samples += later.samples;
-  weight += later.weight;
+  weight += gain * later.weight;
   budget_samples += later.budget_samples;
   for (const std::size_t part : {0, 1}) {
-    phase.at(part) += later.phase.at(part);
+    phase.at(part) += gain * later.phase.at(part);
     for (const std::size_t side : {0, 1})
-      wall_shifts.at(side).at(part) += later.wall_shifts.at(side).at(part);
+      wall_shifts.at(side).at(part) += gain * later.wall_shifts.at(side).at(part);
   }
-  phase_weight += later.phase_weight;
+  phase_weight += gain * later.phase_weight;
 }
 
 std::optional<Phasor> Window::mean_phase() const {

@@ -37,7 +37,8 @@ struct Window {
   double phase_weight = 0;
   std::array<InPlane, 2> wall_shifts{};  // the weighted sums of wall_shift_at, for each wall
 
-  void join(const Window& later);
+  // Its weight and its weighted sums count `gain` times.
+  void join(const Window& later, double gain = 1);
   // Nothing unless every sample is in it.
   std::optional<Phasor> mean_phase() const;
   std::array<InPlane, 2> mean_wall_shifts() const;

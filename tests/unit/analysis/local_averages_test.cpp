@@ -194,11 +194,37 @@ TEST(LocalAverages, GiveNoMeanOfAnotherPhase) {
 
 TEST(Pulsations, AreNeitherAnErrorNorADrift) {
   const Case settings = pulsating("0.13", "");
-  const Convergence found =
-      last_save(settings, {.last_step = 2000}).statistics(settings).convergence();
+  const Statistics statistics = last_save(settings, {.last_step = 1985}).statistics(settings);
+  const Convergence& found = statistics.convergence();
   EXPECT_TRUE(found.converged) << found.verdict;
   EXPECT_NEAR(found.friction_velocity, std::sqrt(0.03), 1e-4);
   EXPECT_LT(found.friction_error.value(), 1e-3);
+  EXPECT_LT(found.stress_balance_error.value(), 1e-3);
+  EXPECT_NEAR(values(statistics, "u_mean")[8], 0.15, 1e-4);
+  EXPECT_LT(largest(statistics.find("u_mean")->errors), 1e-4);
+  EXPECT_NEAR(values(statistics, "walls/stress_x")[0], 0.03, 3e-5);
+}
+
+// journal/bugs/error-of-the-mean-along-z.md has the check against seeds.
+TEST(LocalAverages, AllowForTheSlowWanderingOfTheFlowAlongZ) {
+  const Case settings = parse_case(R"(
+    grid = { size = [4, 1, 2], cells = [16, 16, 16], stretch = 1.5 }
+    walls.top = "free-slip"
+    flow.re_bulk = 1800
+    time.steps = 1
+    statistics = { start_time = 50, averages = [{ keep = ["x"] }] })",
+                                   "open.toml");
+  const MemorySave save = last_save(settings, {.last_step = 4000, .scheme = Scheme::rk3_one_solve});
+  const Statistics planes = save.statistics(settings);
+  const double least =
+      planes.convergence().least_errors(settings, 15, values(planes, "u_mean")[15])[1];
+  EXPECT_GT(least, 0.001);
+  EXPECT_GE(planes.find("moments/w_mean")->errors[15], least);
+  LocalAverage local(settings, 0, ObservedSummary::decoded(save.observers).windows,
+                     planes.convergence());
+  local.read(*save.arrays, [&](const LocalPart& part) {
+    EXPECT_GT(part.quantities[kOfW].errors.back(), 0.9 * least);
+  });
 }
 
 TEST(LocalAverages, AreRefusedWithTheCause) {

@@ -53,6 +53,24 @@ TEST(ChangingParents, PassAPulsatingGradientsFlowToItsLikeAsItIs) {
   EXPECT_EQ(factor(both, 50, both), 1);
 }
 
+TEST(ChangingParents, LagTheirWalls) {
+  const char* const parent = "[walls]\ntop_velocity = [[5, [1, 0]], [5.01, [4, 0]]]";
+  EXPECT_NEAR(factor(parent, 5.02, "[walls]\ntop_velocity = [1, 0]"), 1, 0.05);
+  EXPECT_NEAR(factor(parent, 5.02, "[walls]\ntop_velocity = [4, 0]"), 4, 0.2);
+  EXPECT_EQ(factor(parent, 20, "[walls]\ntop_velocity = [4, 0]"), 1);
+}
+
+// Half an inertial period after the change, the flow has swung past the new wind.
+TEST(ChangingParents, SwingAboutTheirNewWind) {
+  const auto wind = [](const char* value) {
+    return fmt::format("rotation = [0, 50, 0]\ngeostrophic_wind = {}", value);
+  };
+  const std::string parent = wind("[[5, [1, 0]], [5.0001, [2, 0]]]");
+  EXPECT_NEAR(factor(parent, 5.0002, wind("[1, 0]")), 1, 0.01);
+  EXPECT_NEAR(1 / factor(parent, 5.0314, wind("[1, 0]")), 2.9, 0.1);
+  EXPECT_EQ(factor(parent, 20, wind("[2, 0]")), 1);
+}
+
 // A run settled near 7.2, where the channel alone has 15.1.
 TEST(Farms, SlowTheFlowThatAGradientIsExpectedToDrive) {
   const Case farm = parse_case(R"(
