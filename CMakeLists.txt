@@ -8,7 +8,7 @@ include(cmake/Layer.cmake)
 # The layers, lowest first. Each is a folder under src/, and may include only the layers it names
 # and theirs; scripts/check_layers.py holds the sources to this list.
 layer(base fmt::fmt spdlog::spdlog nlohmann_json::nlohmann_json PkgConfig::xxhash hwy::hwy
-      quadmath Threads::Threads)
+      quadmath Threads::Threads OpenSSL::Crypto)
 layer(grid base)
 layer(case grid tomlplusplus::tomlplusplus)
 layer(kernels grid Eigen3::Eigen)

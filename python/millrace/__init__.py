@@ -6,10 +6,11 @@
 """
 
 from .cluster import Cluster, Job, plan, run
+from .ensembles import open_ensemble
 from .program import BadInput, Error, JobFailed, Refused
 from .results import Results
 from .sweeps import open_sweep
 
 __all__ = [
-    "BadInput", "Cluster", "Error", "Job", "JobFailed", "Refused", "Results", "open_sweep", "plan",
-    "run"]
+    "BadInput", "Cluster", "Error", "Job", "JobFailed", "Refused", "Results", "open_ensemble",
+    "open_sweep", "plan", "run"]

@@ -23,6 +23,7 @@ COLUMNS = {
     "dissipation": ("dissipation", "U^3 h^-1"),
     "energy_residual": ("residual of the energy's budget", "U^3 h^-1"),
     "wall_power": ("power of the walls", "U^3 h^-1"),
+    "surface_stress": ("drag of the solid ground", "U^2"),
     "canopy_stress": ("drag of the canopy", "U^2"),
     **{f"{side}_stress_{axis}": (f"stress on the {side} wall along {axis}", "U^2")
        for side in ("bottom", "top") for axis in "xz"},

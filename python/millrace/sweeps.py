@@ -115,7 +115,7 @@ def is_number(value: Any) -> bool:
 
 
 def flattened(value: Any, key: str = "") -> Iterator[tuple[str, Any]]:
-    if key in INCIDENTAL:
+    if key in INCIDENTAL or key.endswith(".data"):
         return
     if isinstance(value, dict):
         for name, member in value.items():

@@ -4,9 +4,8 @@
 namespace millrace::inline cases {
 
 // It must lie between `low` and `high`.
-double root_between(double low, double high, const auto& rising) {
-  constexpr int kHalvings = 50;
-  for (int n = 0; n < kHalvings; ++n) {
+double root_between(double low, double high, const auto& rising, int halvings = 50) {
+  for (int n = 0; n < halvings; ++n) {
     const double middle = (low + high) / 2;
     (rising(middle) > 0 ? high : low) = middle;
   }

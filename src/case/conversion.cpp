@@ -34,8 +34,8 @@ Drive drive_of(const Case& settings, const Case& other) {
         drive.through[0] * 2 * flow.rotation[1] * unturned_speed(settings) / gradient;
   // A laminar start with nothing to disturb it stays far faster than the expected, turbulent flow.
   if (gradient != 0 && other.flow.bulk_velocity && settings.initial.kind == StartKind::laminar &&
-      flow.viscosity > 0 && rotation_rate(settings) == 0 && settings.canopy.drag == 0 &&
-      !is_buoyant(settings))
+      flow.viscosity > 0 && rotation_rate(settings) == 0 &&
+      !terms::traits_of(settings).pulls_wall && !is_buoyant(settings))
     drive.through[0] = *flow.pressure_gradient / (3 * flow.viscosity);
   return drive;
 }

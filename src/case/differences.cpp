@@ -37,7 +37,7 @@ std::string spelling_of(const toml::node& node) {
 }
 
 void gather(const toml::node& node, const std::string& key, Spellings& spellings) {
-  if (std::ranges::count(kIncidental, key) > 0) return;
+  if (std::ranges::count(kIncidental, key) > 0 || key.ends_with(".data")) return;
   if (const toml::table* const table = node.as_table()) {
     for (const auto& [name, member] : *table)
       gather(member, (key.empty() ? key : key + ".") + std::string(name.str()), spellings);

@@ -6,6 +6,7 @@
 #include "base/json.hpp"
 #include "base/portable_math.hpp"
 #include "case/scales.hpp"
+#include "case/terms/forces.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -136,7 +137,10 @@ double greatest_friction_velocity(const Case& settings) {
 }
 
 bool drive_changes_within(const Case& settings, double from, double to) {
-  return changes_within(drives_of(settings), from, to);
+  return changes_within(drives_of(settings), from, to) ||
+         std::ranges::any_of(terms::Forces::of(settings), [&](const terms::MappedForce& force) {
+           return force.factor.within(from, to).varies();
+         });
 }
 
 bool walls_change_within(const Case& settings, double from, double to) {

@@ -57,7 +57,8 @@ InPlane wall_velocity_at(const Case& settings, std::size_t side, double time);
 InPlane wall_shift_at(const Case& settings, std::size_t side, double time);
 double greatest_friction_velocity(const Case& settings);  // that is expected
 
-// Whether any pairs of time and value make a drive, or a wall's velocity, change between two times.
+// Whether any pairs of time and value make a drive, a wall's velocity or a force change between two
+// times.
 bool drive_changes_within(const Case& settings, double from, double to);
 bool walls_change_within(const Case& settings, double from, double to);
 

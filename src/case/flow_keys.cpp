@@ -6,7 +6,9 @@
 #include "base/error.hpp"
 #include "case/key_rows.hpp"
 #include "case/scales.hpp"
+#include "case/terms/forces.hpp"
 #include "case/terms/rotation.hpp"
+#include "case/terms/surface.hpp"
 #include "case/walls/wall_wave.hpp"
 
 namespace millrace::inline cases {
@@ -44,8 +46,6 @@ Polyline polyline(const Entry& entry, std::string_view place, const AllowedRange
                        [](const Entry& value) { return value.number(kFinite); });
 }
 
-Polyline in_time(const Entry& entry) { return polyline(entry, "time", kTimes); }
-
 // Pairs of a time and [u, w]; or else [u, w], each of which is a number or pairs.
 VelocityInTime velocity_in_time(const Entry& entry) {
   const std::string pairs =
@@ -57,7 +57,8 @@ VelocityInTime velocity_in_time(const Entry& entry) {
   };
   const std::optional<Entry> time = first_of(first_of(entry));
   const auto line = [&](std::size_t axis) {
-    if (!time || time->is_list()) return in_time(entry.tuple(2, example + ", or " + pairs)[axis]);
+    if (!time || time->is_list())
+      return read_in_time(entry.tuple(2, example + ", or " + pairs)[axis]);
     return through_pairs(entry, "time", kTimes, pairs, [&](const Entry& value) {
       return value.tuple(2, example)[axis].number(kFinite);
     });
@@ -67,7 +68,7 @@ VelocityInTime velocity_in_time(const Entry& entry) {
 
 // Returns its value at time 0.
 double read_drive(const Entry& entry, Case& c) {
-  const Polyline line = in_time(entry);
+  const Polyline line = read_in_time(entry);
   if (line.varies()) c.own.edit<Drives>().along_x = line;
   return line.at(0);
 }
@@ -100,8 +101,8 @@ void read_scalars(const Entry& entry, Case& c) {
     for (const std::size_t wall : {0, 1}) {
       const std::string_view value = wall == 0 ? "bottom_value" : "top_value";
       const std::string_view flux = wall == 0 ? "bottom_flux" : "top_flux";
-      if (const auto given = section.find(value)) scalar.values[wall] = in_time(*given);
-      if (const auto given = section.find(flux)) scalar.fluxes[wall] = in_time(*given);
+      if (const auto given = section.find(value)) scalar.values[wall] = read_in_time(*given);
+      if (const auto given = section.find(flux)) scalar.fluxes[wall] = read_in_time(*given);
     }
     scalar.source = number_or(section, "source", kFinite, 0);
     scalar.buoyancy = number_or(section, "buoyancy", kFinite, 0);
@@ -177,7 +178,7 @@ void expect_extremes(const std::vector<Case>& extremes, Drives& drives) {
 void complete_flow(const Section& section, Case& c) {
   FlowSettings& flow = c.flow;
   if (!flow.bulk_velocity && !flow.pressure_gradient) {
-    if (!has_moving_walls(c) && c.scalars.empty())
+    if (!has_moving_walls(c) && c.scalars.empty() && !terms::Forces::acts(c))
       section.require(
           {{"bulk_velocity", "pressure_gradient", "re_bulk", "re_tau", "geostrophic_wind"}, "1.0"});
     flow.pressure_gradient = 0;
@@ -189,6 +190,7 @@ void complete_flow(const Section& section, Case& c) {
   if (const auto frame = section.find("frame_velocity"); !frame || frame->is("auto"))
     flow.frame_velocity =
         extremes.empty() ? automatic_frame(c) : frame_for_extremes(section, extremes);
+  terms::Surface::require_fit_to_flow(section, c);
 }
 
 }  // namespace
@@ -198,6 +200,8 @@ double number_or(const Section& section, std::string_view key, const AllowedRang
   const auto entry = section.find(key);
   return entry ? entry->number(interval) : otherwise;
 }
+
+Polyline read_in_time(const Entry& entry) { return polyline(entry, "time", kTimes); }
 
 InPlane read_velocity(const Entry& entry, std::optional<VelocityInTime>& lines) {
   const VelocityInTime given = velocity_in_time(entry);

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "case/scales.hpp"
+#include "case/terms/forces.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -36,7 +37,7 @@ void require_no_idle_keys(const Case& settings) {
                      settings);
   require_no_idle_output(settings, {});
   if (settings.initial.is_stored()) return;
-  for (const ScalarSettings& scalar : settings.scalars) require_working_buoyancy(scalar);
+  for (const ScalarSettings& scalar : settings.scalars) require_working_buoyancy(settings, scalar);
 }
 
 void require_no_idle_output(const Case& settings, const OutputSettings& before) {
@@ -55,10 +56,11 @@ void require_no_idle_output(const Case& settings, const OutputSettings& before) 
                        first_regular_snapshot(output), settings);
 }
 
-void require_working_buoyancy(const ScalarSettings& scalar) {
+void require_working_buoyancy(const Case& settings, const ScalarSettings& scalar) {
   const auto& [bottom, top] = scalar.values;
   const bool varies = scalar.noise != 0 || scalar.fluxes != decltype(scalar.fluxes){} ||
-                      span_of_given_values(scalar) > 0 || ((bottom || top) && scalar.source != 0);
+                      span_of_given_values(scalar) > 0 || ((bottom || top) && scalar.source != 0) ||
+                      terms::mapped_sources(settings, scalar).greatest > 0;
   if (scalar.buoyancy != 0 && !varies)
     fail<BadInput>(
         "the buoyancy of \"{}\" would have no effect, since that scalar would stay the same "

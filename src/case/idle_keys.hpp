@@ -13,6 +13,6 @@ void require_no_idle_keys(const Case& settings);
 void require_no_idle_output(const Case& settings, const OutputSettings& before);
 
 // For a scalar that takes its start from the case: its buoyancy needs it to vary.
-void require_working_buoyancy(const ScalarSettings& scalar);
+void require_working_buoyancy(const Case& settings, const ScalarSettings& scalar);
 
 }  // namespace millrace::inline cases

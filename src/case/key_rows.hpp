@@ -38,6 +38,8 @@ inline Setting since(Index version, Setting setting) {
 
 double number_or(const Section& section, std::string_view key, const AllowedRange& interval,
                  double otherwise);
+// A number, or pairs of time and value.
+Polyline read_in_time(const Entry& entry);
 // Reads a velocity along the walls, and returns its value at time 0. `lines` is set if it changes.
 InPlane read_velocity(const Entry& entry, std::optional<VelocityInTime>& lines);
 // For a key that may set a member of Drives.

@@ -10,6 +10,7 @@
 #include "case/natural_faces.hpp"
 #include "case/precision.hpp"
 #include "case/scales.hpp"
+#include "case/snapshot_times.hpp"
 #include "case/terms/terms.hpp"
 #include "case/walls/conditions.hpp"
 
@@ -151,7 +152,12 @@ KeyTable initial_table() {
                    "with kind = \"job\""};
   const Effect converted{[](const Case& c) { return c.initial.is_stored() && !c.initial.scale; },
                          "with kind = \"file\" or \"job\", and no scale"};
+  using Settings = ParentSnapshot;
+  const auto read_time = [](const Entry& entry, Case& c) {
+    c.own.edit<Settings>().time = entry.number(kPositive);
+  };
   return {.name = "initial",
+          .rivals = {{"step", "time"}},
           .keys =
               {
                   {"kind", {SETTING(initial.kind)}, read_kind},
@@ -168,6 +174,11 @@ KeyTable initial_table() {
                   {"exact_zeros", PLAIN(initial.exact_zeros, boolean()), kFixed, file},
                   {"job", {SETTING(initial.job)}, read_job, kFixed, job},
                   {"step", PLAIN(initial.step, step(0)), kFixed, job},
+                  {"time",
+                   {since(kVersionOfThingsInFlow, OWN_SETTING(initial, time))},
+                   read_time,
+                   kFixed,
+                   job},
               },
           .complete = complete_initial};
 }

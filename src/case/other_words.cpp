@@ -32,19 +32,14 @@ const std::vector<Meaning>& meanings() {
       {{"schmidt", "diffusivity", "conductivity", "kappa"},
        "give prandtl under [[scalars]]: the viscosity over the diffusivity"},
       {{"roughness", "z0", "forest", "vegetation"}, "give height and drag under [canopy]"},
+      {{"terrain", "topography", "hill", "obstacle", "riblets"},
+       "give a shape, or the path of a height map, under [surface]"},
       {{"reynolds"}, "give re_bulk or re_tau under [flow]"},
       {{"nu"}, "give viscosity under [flow]"}};
   return all;
 }
 
 }  // namespace
-
-std::optional<std::string_view> advice_for_key(std::string_view table, std::string_view key) {
-  if (table == "initial" && (key == "time" || key == "t" || key == "snapshot"))
-    return "a job begins at time 0. To start from a job's snapshot, give its step, which status "
-           "lists; to start from a snapshot's file, give its path";
-  return std::nullopt;
-}
 
 std::optional<std::string_view> advice_for_word(std::string_view key) {
   std::string parts = "_";

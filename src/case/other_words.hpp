@@ -9,7 +9,4 @@ namespace millrace::inline cases {
 // What to give in place of a key that is such a word, or has one among its parts.
 std::optional<std::string_view> advice_for_word(std::string_view key);
 
-// The same, for a key that would be taken for another table's if it stood in `table`.
-std::optional<std::string_view> advice_for_key(std::string_view table, std::string_view key);
-
 }  // namespace millrace::inline cases

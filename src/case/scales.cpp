@@ -8,6 +8,8 @@
 #include "case/bisection.hpp"
 #include "case/drives.hpp"
 #include "case/friction.hpp"
+#include "case/relief.hpp"
+#include "case/terms/forces.hpp"
 #include "case/terms/traits.hpp"
 #include "case/terms/turbines.hpp"
 
@@ -33,6 +35,21 @@ double share_over_canopy(const Case& settings, double bulk_over_friction) {
   return settings.walls.open ? share : (1 + share) / 2;
 }
 
+// Likewise over a canopy or a relief. A relief's roughness function is guessed from its height in
+// wall units and its slope, to within about 1 on sinusoids.
+double share_over_ground(const Case& settings, double bulk, double friction) {
+  constexpr double kLeastShare = 0.3;
+  const Relief& relief = relief_of(settings);
+  if (!relief.exists() || !(bulk > 0)) return share_over_canopy(settings, bulk / friction);
+  const double deficit =
+      relief.mean_slope == 0
+          ? 0
+          : 2.5 * portable::log(relief.mean_deviation * friction / settings.flow.viscosity) +
+                1.1 * portable::log(relief.mean_slope) + 1.8;
+  return fluid_share(settings) *
+         std::clamp(1 - deficit * friction / (bulk * height_of(settings.grid)), kLeastShare, 1.0);
+}
+
 // Their thrust for each unit of volume, over the bulk velocity's square, by momentum theory.
 double drag_of_turbines(const Case& settings) {
   double thrust = 0;
@@ -41,6 +58,12 @@ double drag_of_turbines(const Case& settings) {
     thrust += along * turbine.thrust(along * 4 / (4 + turbine.thrust_coefficient));
   }
   return thrust > 0 ? thrust / (settings.grid.lx * height_of(settings.grid) * settings.grid.lz) : 0;
+}
+
+// The pressure gradient, and what the maps of forces add to it.
+double mean_push(const Case& settings) {
+  const double mapped = terms::Forces::sizes(settings, terms::Forces::kAlongX).first_mean;
+  return mapped != 0 ? *settings.flow.pressure_gradient + mapped : *settings.flow.pressure_gradient;
 }
 
 // Whether the scalar may at some time put light fluid under heavy.
@@ -76,6 +99,10 @@ double thinnest_cell(const Grid& grid) {
   double thinnest = INFINITY;
   for (Index j = 0; j < grid.ny(); ++j) thinnest = std::min(thinnest, grid.dy(j));
   return thinnest;
+}
+
+double fluid_share(const Case& settings) {
+  return 1 - relief_of(settings).mean_height / height_of(settings.grid);
 }
 
 bool has_moving_walls(const Case& settings) {
@@ -128,16 +155,19 @@ InPlane through_flow(const Case& settings) {
 
 double unturned_speed(const Case& settings) {
   const auto speed_under = [&](double stress) {
-    const double friction = std::sqrt(stress);
+    const double friction = std::sqrt(stress * fluid_share(settings));
     const double speed = bulk_velocity_for(friction, settings.flow.viscosity);
-    return speed * share_over_canopy(settings, speed / friction);
+    return speed * share_over_ground(settings, speed, friction);
   };
-  const double gradient = std::abs(*settings.flow.pressure_gradient);
-  const double drag = drag_of_turbines(settings);
-  if (drag == 0) return speed_under(gradient);
+  using terms::Forces;
+  const double gradient = std::abs(mean_push(settings));
+  const double damping = Forces::sizes(settings, Forces::kLinearDrag).first_mean;
+  const double drag =
+      drag_of_turbines(settings) + Forces::sizes(settings, Forces::kQuadraticDrag).first_mean;
+  if (drag == 0 && damping == 0) return speed_under(gradient);
   return speed_under(root_between(0, gradient, [&](double stress) {
     const double speed = speed_under(stress);
-    return stress + drag * speed * speed - gradient;
+    return stress + drag * speed * speed + damping * speed - gradient;
   }));
 }
 
@@ -155,6 +185,8 @@ double wall_change_rate(const Case& settings, double time) {
   double rate = 0;
   drives_of(settings).for_each_line(
       [&](const Polyline& line) { rate = std::max(rate, change_rate(line, time)); });
+  for (const terms::MappedForce& force : terms::Forces::of(settings))
+    rate = std::max(rate, change_rate(force.factor, time));
   for (const ScalarSettings& scalar : settings.scalars)
     for (const std::size_t side : {0, 1}) {
       const auto& value = scalar.values[side];
@@ -164,7 +196,7 @@ double wall_change_rate(const Case& settings, double time) {
 }
 
 double scalar_spread(const Case& settings, const ScalarSettings& scalar) {
-  double flux = std::abs(scalar.source);
+  double flux = std::abs(scalar.source) + terms::mapped_sources(settings, scalar).mean_size;
   for (const Polyline& wall : scalar.fluxes)
     flux = std::max({flux, wall.greatest(), -wall.least()});
   // What carries a flux across: conduction, sheared turbulence, or the plumes that it drives
@@ -179,7 +211,8 @@ double scalar_spread(const Case& settings, const ScalarSettings& scalar) {
 double convective_speed(const Case& settings) {
   double fall = 0;
   for (const ScalarSettings& scalar : settings.scalars)
-    if (may_overturn(scalar)) fall += std::abs(scalar.buoyancy) * scalar_spread(settings, scalar);
+    if (may_overturn(scalar) || terms::mapped_sources(settings, scalar).greatest > 0)
+      fall += std::abs(scalar.buoyancy) * scalar_spread(settings, scalar);
   return kShareOfFreeFall * std::sqrt(fall * height_of(settings.grid));
 }
 
@@ -223,12 +256,12 @@ void expect_velocities(Case& settings) {
     const InPlane through = through_flow(settings);
     const double speed = through[1] == 0 ? std::abs(through[0]) : norm(through);
     friction = friction_velocity_for(speed, nu);
-    friction /= share_over_canopy(settings, speed / friction);
+    friction /= share_over_ground(settings, speed, friction);
     // A laminar Ekman layer's.
     friction = std::max(friction, std::sqrt(speed * std::sqrt(nu * coriolis)));
   } else {
-    const double gradient = *flow.pressure_gradient;
-    friction = std::sqrt(std::abs(gradient));
+    const double gradient = mean_push(settings);
+    friction = std::sqrt(std::abs(gradient) * fluid_share(settings));
     const double speed = unturned_speed(settings);
     // Rotation about y turns the flow across the gradient.
     const double turn = gradient != 0 ? speed * coriolis / gradient : 0;
@@ -243,6 +276,7 @@ void expect_velocities(Case& settings) {
 }
 
 double automatic_frame(const Case& settings) {
+  if (relief_of(settings).mean_slope != 0) return 0;
   const double walls = mean_wall_velocity(settings)[0];
   return walls + kFrameShareOfBulk * (settings.flow.expected_bulk_velocity - walls);
 }

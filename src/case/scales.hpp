@@ -14,6 +14,8 @@ inline InPlane less(InPlane a, InPlane b) { return {a[0] - b[0], a[1] - b[1]}; }
 // 2, or 1 for an open channel.
 inline double height_of(const Grid& grid) { return grid.y_faces.back() - grid.y_faces.front(); }
 double thinnest_cell(const Grid& grid);  // its height
+// Of the box. The rest is solid ground.
+double fluid_share(const Case& settings);
 
 bool has_moving_walls(const Case& settings);
 bool is_buoyant(const Case& settings);

@@ -208,8 +208,6 @@ std::optional<std::string> complaint_about_key(const Schema& schema, std::string
   const auto known = std::ranges::find(schema, table, &TableKeys::table);
   if (known == schema.end()) return fmt::format("is an unknown key; {} is not a table", table);
   if (holds(known->keys, key)) return std::nullopt;
-  if (const auto advice = advice_for_key(table, key))
-    return fmt::format("is an unknown key; {}", *advice);
   const std::string_view here = nearest(key, known->keys);
   for (const TableKeys& other : schema)
     if (holds(other.keys, key))

@@ -11,4 +11,15 @@ double count_snapshot_times(const OutputSettings& output, double after, double u
 // The same, with no allowance for the rounding of a flow's time.
 double count_snapshot_times_exactly(const OutputSettings& output, double after, double until);
 
+// Case::own holds it. A branch may name its parent's snapshot by the time that the parent's case
+// gives for it, which is known before the step is.
+struct ParentSnapshot {
+  std::optional<double> time;
+  bool operator==(const ParentSnapshot&) const = default;
+};
+
+inline std::optional<double> time_in_parent(const Case& branch) {
+  return branch.own.of<ParentSnapshot>().time;
+}
+
 }  // namespace millrace::inline cases

@@ -170,7 +170,9 @@ std::vector<InPlane> start_profile(const Case& settings) {
   if (flow.viscosity > 0 && !parabolic && (laminar || (flow.geostrophic_wind && !developed)))
     return laminar_profile(settings);
 
+  const double top = grid.y_faces.back(), share = fluid_share(settings);
   const auto shape = [&](double y) {
+    if (share < 1) y = std::max(top + (y - top) / share, -1.0);  // from the ground's mean height
     return developed ? law_of_the_wall((1 - std::abs(y)) * flow.expected_friction_velocity /
                                        flow.viscosity)
                      : parabola(y);
@@ -181,7 +183,7 @@ std::vector<InPlane> start_profile(const Case& settings) {
   const InPlane sliding = sliding_velocity(settings);
   InPlane size{(flow.expected_bulk_velocity - walls[0]) / mean, 0};
   if (laminar && flow.pressure_gradient && flow.viscosity > 0)
-    size[0] = *flow.pressure_gradient / (3 * flow.viscosity) / mean;
+    size[0] = share * share * share * *flow.pressure_gradient / (3 * flow.viscosity) / mean;
   if (const auto& wind = flow.geostrophic_wind)
     size = {((*wind)[0] - walls[0]) / shape(0), ((*wind)[1] - walls[1]) / shape(0)};
   const double slope = developed ? stratified_slope(settings) : 0;

@@ -73,6 +73,10 @@ double History::force_at(PressureGuess guess) const {
   return force - guess.older * (force - force_before);
 }
 
+double History::last_drive(const Case& settings) const {
+  return mean_force + mean_added_force(settings, time - dt, time);
+}
+
 void History::record_step(double size, double next_size) {
   ++step;
   time += size;
@@ -84,7 +88,7 @@ Row History::record_measures(const Measures& measures, const Case& settings, con
   const double viscosity = settings.flow.viscosity;
   const double gain =
       dt > 0 ? static_cast<double>(measures.kinetic_energy - kinetic_energy - energy_rest) / dt : 0;
-  const double drive = mean_force + mean_added_force(settings, time - dt, time);
+  const double drive = last_drive(settings);
   const double power = drive * (measures.bulk_velocity + bulk_velocity) / 2;
   const double new_loss = measures.dissipation - measures.work.of_walls - measures.work.of_forces;
   Row row{step,

@@ -52,6 +52,7 @@ struct History {
   double long_share(double size) const { return inherited != 0 ? 0 : accurate.long_share(size); }
   PressureTimes pressure_times(Scheme scheme) const;
   double force_at(PressureGuess guess) const;
+  double last_drive(const Case& settings) const;  // the whole -dp/dx, over the last step
 
   // Moves on by a step, whose flow is not yet measured.
   void record_step(double size, double next_size);

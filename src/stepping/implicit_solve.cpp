@@ -9,7 +9,9 @@ void ImplicitSolve<Real>::eliminate(const ImplicitSystem<Real>& system,
   EliminatedPlane<Real> below;
   if (j > system.planes.begin) below = {&system.rows[j - 1], planes_[j - 1].backs};
   Plane& plane = planes_[j];
-  plane.begins_sheet = values_in(excess.vectors | below.backs.vectors) > std::ssize(room_);
+  CellFlags own = excess.vectors | below.backs.vectors;
+  if (system.diagonals != nullptr) own = own | system.diagonals->vectors;
+  plane.begins_sheet = values_in(own) > std::ssize(room_);
   if (plane.begins_sheet) room_ = pool_.take_space();
   plane.backs.values = room_.data();
   system.next.add_growth(j, eliminate_plane(plane_of(system, j), excess, below, plane.backs));

@@ -13,6 +13,7 @@ struct ImplicitSystem {
   SheetQueue<Real>& next;
   std::span<const ImplicitRows> rows;  // for each plane of the grid
   Patch patch;
+  const CellDiagonals<Real>* diagonals = nullptr;  // of its last plane, while that is eliminated
 };
 
 // For one thread, and one system at a time. Between the two halves of a solve it keeps the backs
@@ -37,7 +38,8 @@ class ImplicitSolve {
   };
 
   ImplicitPlane<Real> plane_of(const ImplicitSystem<Real>& system, Index j) const {
-    return {system.rows[j], system.next.around(j), system.patch, pool_.slots() == 1};
+    return {system.rows[j], system.next.around(j), system.patch, pool_.slots() == 1,
+            system.diagonals};
   }
   Index values_in(const CellFlags& vectors) const {
     return vectors.count() * pool_.slots() * kVectorValues<Real>;

@@ -214,8 +214,8 @@ template <class Real>
 void Integrator<Real>::guard_scalars(double dt) {
   for (std::size_t n = 0; n < settings.scalars.size(); ++n) {
     const ScalarSettings& scalar = settings.scalars[n];
-    const std::optional<double> bound = next_bound(settings.grid, scalar, history_.scalar_bounds[n],
-                                                   dt, stepper_.predicted().scalars[n]);
+    const std::optional<double> bound = next_bound(settings, scalar, history_.scalar_bounds[n], dt,
+                                                   stepper_.predicted().scalars[n]);
     if (!bound) blow_up(fmt::format("the scalar \"{}\"", scalar.name));
     history_.scalar_bounds[n] = *bound;
   }
@@ -231,7 +231,10 @@ void Integrator<Real>::complete_peaks(double time) {
   peaks_.gradient = history_.gradient;
   peaks_.eddies = history_.eddies;
   peaks_.lasting = history_.lasting;
-  peaks_.turbulence = one_solve_ ? turbulence_of(settings.grid, now_.means, peaks_) : 0;
+  // A long step's guess of the pressure assumes that it travels with the flow.
+  peaks_.turbulence = one_solve_ && !stepper_.mean_equations().ground
+                          ? turbulence_of(settings.grid, now_.means, peaks_)
+                          : 0;
   peaks_.eddy_speed = fastest_eddies(settings.grid, now_.means, stepper_.eddy_speeds());
 }
 
@@ -268,6 +271,7 @@ void Integrator<Real>::start(const Start& fill, bool has_built_in_velocity) {
   for (double& u : now_.means[kU].inside()) u -= settings.flow.frame_velocity;
   now_.means.seal();
   stepper_.fill_ghosts(now_, pressures_.p, history_.time, false);
+  if (stepper_.mean_equations().ground) stop_in_ground();
   for (int pass = 0; pass < 2; ++pass) {
     predict({}, now_, now_, {other_, 1, kTakeP}, step_size_.longest());
     if (step_size_.is_runaway(peaks_.speed)) blow_up();
@@ -280,6 +284,19 @@ void Integrator<Real>::start(const Start& fill, bool has_built_in_velocity) {
   gauges_.read(flow());
   find_first_pressure();
   stepper_.mean_equations().find_hydrostatic(now_.means, history_.time, hydrostatic_);
+}
+
+template <class Real>
+void Integrator<Real>::stop_in_ground() {
+  const StageTask task = stage_to_stop_in_ground(history_.time, step_size_.longest());
+  measured_ = true;  // since this is not yet the flow of step 0
+  for (int pass = 0; pass < kPassesToStopInGround; ++pass) {
+    predict({&task, 1}, now_, now_, {other_, 1, kTakeP}, task.dt);
+    if (step_size_.is_runaway(peaks_.speed)) blow_up();
+    correct();
+    std::swap(now_, other_);
+  }
+  measured_ = false;
 }
 
 // From trials of the first stage, which leave the velocity alone. Without a band the first trial is
@@ -372,7 +389,7 @@ void Integrator<Real>::renumber(Step step, double time) {
 template <class Real>
 void Integrator<Real>::settle() {
   if (measured_) return;
-  const Measures measures = stepper_.measure(now_, history_.time);
+  const Measures measures = stepper_.measure(now_, pressures_, history_.time);
   const auto change = guard_.change();
   take_measures(measures);
 }
@@ -409,6 +426,7 @@ Flow Integrator<Real>::flow() const {
   for (Index field = kComponents; field < std::ssize(kinds); ++field)
     flow.scalars[field - kComponents] = now_.whole(field);
   flow.readings = gauges_.readings();
+  flow.drive = history_.last_drive(settings);
   return flow;
 }
 

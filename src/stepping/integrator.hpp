@@ -53,6 +53,7 @@ class Integrator {
   void require_range(const ScalarSettings& scalar, const ConstView& values) const;
   void guard_scalars(double dt);
   void complete_peaks(double time);
+  void stop_in_ground();
   void find_first_pressure();
   void read_state(ByteView scalars, ArraySource& arrays);
   void split_stored(ArraySource& arrays, bool has_p_before);

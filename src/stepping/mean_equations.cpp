@@ -14,6 +14,7 @@ MeanEquations::MeanEquations(const Case& settings)
     : walls(walls_of(settings)),
       terms(settings),
       has_forces(terms::has_forces(settings)),
+      ground(ground_of(settings)),
       settings_(settings),
       conditions_(settings) {}
 

@@ -27,7 +27,8 @@ class MeanEquations {
 
   const Walls walls;
   terms::Terms terms;
-  const bool has_forces;  // as terms::has_forces
+  const bool has_forces;                       // as terms::has_forces
+  const std::shared_ptr<const Ground> ground;  // null if there is none
 
  private:
   const Case& settings_;

@@ -55,11 +55,13 @@ double spread_of(const Grid& grid, const ScalarSettings& scalar,
 }  // namespace
 
 // A scalar that nothing drives keeps its first bound, as it may fade into round-off.
-std::optional<double> next_bound(const Grid& grid, const ScalarSettings& scalar, double bound,
+std::optional<double> next_bound(const Case& settings, const ScalarSettings& scalar, double bound,
                                  double dt, std::span<const ScalarPlane> planes) {
+  const Grid& grid = settings.grid;
   const double spread = spread_of(grid, scalar, planes);
   if (bound < 0) bound = spread;
-  const double most = raised(grid, scalar, bound, dt, planes);
+  const double most = raised(grid, scalar, bound, dt, planes) +
+                      dt * terms::mapped_sources(settings, scalar).greatest;
   if (!std::isfinite(spread) || moments_of(grid, planes).deviation > kMargin * most)
     return std::nullopt;
   return most > bound ? std::min(most, spread) : bound;

@@ -49,6 +49,7 @@ struct Flow {
   std::array<SplitView, kMostScalars> scalars{};  // in the case's order, with the walls' ghosts
   double next_dt = 0;                             // what the next step will try first
   std::span<const terms::Reading> readings;       // of the terms' gauges
+  double drive = 0;                               // -dp/dx, over the last step
 };
 
 // Everything that feeds a later step.

@@ -71,7 +71,7 @@ JoinedPlanes joined_planes(const Case& settings) {
 
 double share_of_forces(const Case& settings) {
   const auto names = terms::budget_names(settings);
-  const Index local = terms::traits_of(settings).is_local ? 1 : 0;
+  const Index local = terms::Turbines::acts(settings) ? 1 : 0;
   const bool any_wide = std::ssize(names) - std::ranges::count(names, "") > local;
   return (any_wide ? kShareOfForces : 0) + (local > 0 ? kShareOfLocalForces : 0);
 }
@@ -135,7 +135,8 @@ StepWork work_in(const Case& settings, const Layout& layout) {
           .exchanges = solves * (std::min(neighbours, 1.0) + solve.exchanges),
           .memory_bytes = sizeof(Real) * (arrays * Field<Real>::values_for(block) +
                                           sheets * SheetPool<Real>::kSheetValues) +
-                          2 * ghosts * kGhostBytes<Real> + solve.memory_bytes,
+                          2 * ghosts * kGhostBytes<Real> + solve.memory_bytes +
+                          bytes_of_ground(settings),
           .state_bytes = points * saved_bytes_per_point(settings)};
 }
 

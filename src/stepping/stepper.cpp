@@ -192,11 +192,12 @@ void Stepper<Real>::check_correction(BitSum<Real> p_before) const {
 }
 
 template <class Real>
-Measures Stepper<Real>::measure(const SplitFields<Real>& fields, double time) {
+Measures Stepper<Real>::measure(const SplitFields<Real>& fields, const Pressures<Real>& pressures,
+                                double time) {
   tables_.prepare({.time = time, .measures = true}, fields.means, fields.means,
                   block_.team.threads);
   fields.means.verify();
-  run({fields.fluctuations});
+  run({fields.fluctuations, {}, pressures.p, pressures.p_before});
   totals_.start(tables_, 0, 0);
   const Measures measures = totals_.finish(tables_).measures;
   tables_.verify();

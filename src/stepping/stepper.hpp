@@ -69,7 +69,7 @@ class Stepper {
     halo_.set_inherited(inherited);
   }
 
-  Measures measure(const SplitFields<Real>& fields, double time);
+  Measures measure(const SplitFields<Real>& fields, const Pressures<Real>& pressures, double time);
 
   void fill_ghosts(SplitFields<Real>& fields, const BasicView<Real>& pressure, double time,
                    bool projected = true);

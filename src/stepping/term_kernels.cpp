@@ -31,6 +31,9 @@ struct TermCells : formula::Place<LanesOf<Real>> {
       return Value(Cells<Real, kInScratch>{sheets.velocity, row, cell}.at(field, shift));
     return Value(Cells<Real>{sheets.scalars[field - kComponents], row, cell}.at(0, shift));
   }
+  Value pressure(Shift shift) const {
+    return Value(Cells<Real>{sheets.pressures, row, cell}.at(0, shift));
+  }
 
   const TermSheets<Real>& sheets;
   Index row;
@@ -99,7 +102,47 @@ void add_term(const terms::Plane& any, const TermSheets<Real>& sheets, double st
       if (plane.weight(field) != 0)
         add_to_scalar(plane, sheets, field, step, next.scalars[field - kComponents], patch);
   };
-  with_plane(any, add);
+  with_plane(any, [&]<class Plane>(const Plane& plane) HWY_ATTR {
+    if constexpr (!Plane::kIsImplicit) add(plane);
+  });
+}
+
+template <class Real>
+HWY_FLATTEN void hold_to_ground(const Holding& given, const TermSheets<Real>& of_stage, Real* next,
+                                CellDiagonals<Real>& diagonals, Patch patch) {
+  const Spread<Real> all;
+  const Holding holding = given;
+  const TermSheets<Real> sheets = of_stage;
+  const bool seeps = holding.seepage[kU] != 0;
+  Real* const own = diagonals.values;
+  CellFlags flags;
+  for_each_vector<Real>(patch, [&](Index row, Index i) HWY_ATTR {
+    const TermCells<Real> cells(sheets, row, i);
+    const Cells<Real> pressures{sheets.pressures, row, i};
+    const auto guess = [&](Shift shift) HWY_ATTR {
+      return multiply_add(all(holding.guess.newer), pressures.at(0, shift),
+                          all(holding.guess.older) * pressures.at(1, shift));
+    };
+    Triple<Real> rates;
+#pragma GCC unroll 3
+    for (int c = 0; c < kComponents; ++c)
+      rates[c] = cells.mapped(holding.ground->components[c].rates, holding.j).lanes;
+#pragma GCC unroll 3
+    for (int c = 0; c < kComponents; ++c) {
+      Vector<Real> wanted = all(-holding.mean.of(c));  // of the fluctuation
+      if (seeps)
+        wanted += hn::IfThenElseZero(rates[c] == all(kRateInSolid),
+                                     all(holding.seepage[c]) * (guess(-along(c)) - guess({})));
+      const Index at = c * kSlotValues<Real> + patch.place(row, i);
+      const Vector<Real> diagonal = all(holding.step) * rates[c];
+      store(diagonal, own + at);
+      // The solve would keep a negative zero only if nothing else in the tile joins this plane.
+      store(multiply_add(diagonal, wanted, load(next + at)) + all(0), next + at);
+    }
+    if (!hn::AllTrue(LanesOf<Real>(), rates[kU] + rates[kV] + rates[kW] == all(0)))
+      flags.set(CellFlags::number_of<Real>(patch.place(row, i & -kVectorValues<Real>)));
+  });
+  diagonals.vectors = flags;
 }
 
 template <class Real>
@@ -249,6 +292,13 @@ void add_term(const terms::Plane& plane, const TermSheets<Real>& sheets, double 
   if (!if_local(plane, add)) MILLRACE_CHOSEN(add_term<Real>)(plane, sheets, step, next, patch);
 }
 MILLRACE_IN_BOTH_PRECISIONS(add_term);
+
+template <class Real>
+void hold_to_ground(const Holding& holding, const TermSheets<Real>& sheets, Real* next,
+                    CellDiagonals<Real>& diagonals, Patch patch) {
+  MILLRACE_CHOSEN(hold_to_ground<Real>)(holding, sheets, next, diagonals, patch);
+}
+MILLRACE_IN_BOTH_PRECISIONS(hold_to_ground);
 
 template <class Real>
 double sum_term(const terms::Plane& plane, const TermSheets<Real>& sheets, int field, Range rows,

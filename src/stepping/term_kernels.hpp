@@ -2,6 +2,7 @@
 #pragma once
 
 #include "case/terms/terms.hpp"
+#include "kernels/flow/implicit.hpp"
 #include "kernels/flow/measure.hpp"
 #include "stepping/cell_work.hpp"
 
@@ -21,6 +22,9 @@ struct TermSheets {
   // Of the tile's first cell, in the whole grid.
   Index k = 0;
   Index i = 0;
+
+  // p and p_before, here and below. Valid only in sum_work, and where hold_to_ground has seepage.
+  Stencil<Real> pressures;
 };
 
 // Slot 0 of the scratch sheets that a stage writes.
@@ -34,6 +38,23 @@ struct TermResults {
 template <class Real>
 void add_term(const terms::Plane& plane, const TermSheets<Real>& sheets, double step,
               const TermResults<Real>& next, Patch patch);
+
+// How one stage holds plane j to the ground.
+struct Holding {
+  const Ground* ground = nullptr;
+  Index j = 0;
+  double step = 0;
+  Horizontal mean;  // of the stage's result, in the walls' frame
+  // A solid point's velocity is these times the fall of the guessed pressure across it.
+  std::array<double, kComponents> seepage{};
+  PressureGuess guess;
+};
+
+// Gives the implicit solve the term -step rate (velocity - seepage), through `diagonals` and
+// `next`.
+template <class Real>
+void hold_to_ground(const Holding& holding, const TermSheets<Real>& sheets, Real* next,
+                    CellDiagonals<Real>& diagonals, Patch patch);
 
 // The sum of F on one field's fluctuation, over some of the tile's own rows.
 template <class Real>

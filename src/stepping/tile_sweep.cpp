@@ -205,7 +205,7 @@ bool TileSweep<Real>::try_stage(int stage) {
   const bool joined = now.last_fast == j || fast || tables_.joins(j + 1);
   if (fast) now.last_fast = j + 1;
   if (last) next.sheets.add();  // for the upper wall's ghosts
-  const bool is_implicit = joined || next.finished < j || tables_.joins(j);
+  const bool is_implicit = joined || next.finished < j || tables_.joins(j) || ground_.reaches(j);
   if (is_implicit) eliminate(stage, j);
   // Main memory is the first stage's `now` and the second's `older`, of which only a joined plane
   // needs the one below.
@@ -227,6 +227,7 @@ void TileSweep<Real>::add_terms(int stage, Index j, Patch patch) {
     next.scalars[scalar.tables().number] = scalar.level(stage + 1)[j].slots[0];
   for (const terms::Plane& plane : planes)
     add_term(plane, sheets, task.stage.rate * task.dt, next, patch);
+  if (ground_.reaches(j)) ground_.hold(stage, j, sheets, next.velocity, patch);
 }
 
 // Between projections the fluctuations gather means of their own, which a damping must leave alone.
@@ -313,14 +314,21 @@ TermSheets<Real> TileSweep<Real>::term_sheets(int level, Index j) {
                           .i = tile_.x.begin};
   for (ScalarSweep<Real>& scalar : scalars_)
     sheets.scalars[sheets.fields++ - kComponents] = scalar.level(level).around(j);
+  if (ground_.reaches(j)) {
+    const std::array pressures{fields_->p, fields_->p_before};
+    sheets.pressures = {in_memory(pressures, std::max<Index>(j - 1, 0)), in_memory(pressures, j)};
+  }
   return sheets;
 }
 
 template <class Real>
 ImplicitSystem<Real> TileSweep<Real>::system_of(int stage, Index j) {
   Level& next = levels_[stage + 1];
-  return {
-      {next.finished, j + 1}, next.sheets, tables_.weights[stage].implicit, patch_of(stage + 1)};
+  return {{next.finished, j + 1},
+          next.sheets,
+          tables_.weights[stage].implicit,
+          patch_of(stage + 1),
+          ground_.diagonals(j)};
 }
 
 template <class Real>

@@ -8,6 +8,7 @@
 
 #include "kernels/flow/fast_cells.hpp"
 #include "physics/fields.hpp"
+#include "stepping/ground_sweep.hpp"
 #include "stepping/scalar_sweep.hpp"
 #include "stepping/sweep_check.hpp"
 #include "stepping/term_kernels.hpp"
@@ -102,6 +103,7 @@ class TileSweep {
   SheetQueue<Real> pressure_;  // a slot for each later stage's guess
   SheetPool<Real> scalar_pool_;
   std::vector<ScalarSweep<Real>> scalars_;
+  GroundSweep<Real> ground_{tables_};
 
   const SweepFields<Real>* fields_ = nullptr;
   Tile tile_;

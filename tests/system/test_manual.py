@@ -23,10 +23,10 @@ def test_the_example_case_and_its_additions_are_accepted(tmp_path):
     assert "256 x 128 x 128" in millrace("plan", tmp_path / "case.toml").stdout
 
 
-@pytest.mark.parametrize("number", [0, 1], ids=["surface layer", "farm"])
+@pytest.mark.parametrize("number", range(4), ids=["surface layer", "farm", "rough", "gust"])
 def test_each_example_flow_is_accepted(tmp_path, number):
-    layer, farm = examples((ROOT / "docs" / "flows.md").read_text(), "toml")
-    (tmp_path / "case.toml").write_text((layer, farm)[number])
+    cases = examples((ROOT / "docs" / "flows.md").read_text(), "toml")
+    (tmp_path / "case.toml").write_text(cases[number])
     assert millrace("plan", tmp_path / "case.toml").stderr == ""
 
 

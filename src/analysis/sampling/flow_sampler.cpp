@@ -64,6 +64,8 @@ void FlowSampler::add_costly(const Flow& flow) {
   });
   add_rows(Statistic::forces, forces_in_row(settings_), forces_,
            [&](Index j, Index place) { return sum_force(flow, settings_, terms_, place, j); });
+  add_rows(Statistic::sources, scalars_, sources_,
+           [&](Index j, Index scalar) { return sum_sources(flow, settings_, terms_, scalar, j); });
   add_wall_waves(Statistic::travelling_wave, flow);
 }
 

@@ -37,6 +37,7 @@ class FlowSampler {
   std::vector<ScalarMomentSums<>> scalar_moments_;
   std::vector<ScalarBudgetSums<>> scalar_budgets_;
   std::vector<ForceSums<>> forces_;
+  std::vector<SourceSums<>> sources_;
   std::vector<DragSums<>> drag_;
   std::vector<SpanwiseFluxSums<>> spanwise_flux_;
   std::vector<double> wall_offsets_;

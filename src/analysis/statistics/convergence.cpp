@@ -331,10 +331,10 @@ class Judge {
     const std::vector<double> x = shear_stresses(means, averaged, 0).total,
                               z = shear_stresses(means, averaged, 1).total;
     double largest = 0;
+    const std::vector<double> below = fluid_below_faces(settings_);
     for (Index j = 0; j <= ny; ++j) {
-      const double along = (grid.y_faces[j] - grid.y_faces[0]) / height_of(grid);
       const auto departure = [&](const std::vector<double>& total) {
-        return total[j] - total[0] - along * (total[ny] - total[0]);
+        return total[j] - total[0] - below[j] * (total[ny] - total[0]);
       };
       largest = std::max(largest, norm(InPlane{departure(x), along_z ? departure(z) : 0}));
     }

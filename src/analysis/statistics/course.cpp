@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "case/scales.hpp"
+#include "case/terms/forces.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -72,9 +73,10 @@ void Course::watch_scalar(const Case& settings, std::size_t n) {
     return total.sum / height -
            (total.wall_value[below ? 0 : 1] + total.wall_value[above ? 1 : 0]) / 2;
   });
+  const double source = std::abs(scalar.source) + terms::mapped_sources(settings, scalar).mean_size;
   const Series throughput = series_of([&](const WindowTotals& totals) {
     const auto [bottom, top] = totals.scalars.at(n).wall_flux;
-    return (std::abs(bottom) + std::abs(top) + std::abs(scalar.source) * height) / 2;
+    return (std::abs(bottom) + std::abs(top) + source * height) / 2;
   });
   const double rms = std::sqrt(std::max(spread.values.back(), 0.0) / height);
   const double rounding =

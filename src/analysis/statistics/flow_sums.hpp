@@ -60,6 +60,12 @@ struct DragSums {
   T x, z;
 };
 
+// A scalar's fluctuation, times its sources from maps.
+template <class T = double>
+struct SourceSums {
+  T product;
+};
+
 // On the lower face: the solver's own flux of momentum along z.
 template <class T = double>
 struct SpanwiseFluxSums {

@@ -26,6 +26,7 @@ struct ForceCells : formula::Place<hn::DFromV<typename At::Vector>> {
   Value at(int field, Shift shift = {}) const {
     return Value(cells.of(advanced_field(flow, field))(shift.y, shift.z, shift.x));
   }
+  Value pressure(Shift shift) const { return Value(cells.of(flow.p)(shift.y, shift.z, shift.x)); }
 
   At cells;
   const Flow& flow;
@@ -108,6 +109,19 @@ struct DragTerms {
   }
 };
 
+template <class Plane>
+struct SourceTerms {
+  template <class T>
+  using Sums = SourceSums<T>;
+  ForceInPlane<Plane> force;
+  int field;
+
+  template <class At>
+  HWY_INLINE void add(At at, Sums<typename At::Vector>& sums) const {
+    sums.product += at.of(advanced_field(force.flow, field))() * force.on(field, at);
+  }
+};
+
 terms::Where where_in(const Flow& flow, const Case& settings, Index j) {
   terms::Where where{settings.grid, j, flow.time};
   for (int field = 0; field < terms::kMostFields; ++field)
@@ -125,7 +139,9 @@ void add_to(Record& sums, Record more) {
 
 void force_work(const Flow& flow, const Case& settings, const terms::Terms& all, Index place,
                 Index j, ForceSums<>& sums) {
-  all.in_plane(place, where_in(flow, settings, j), [&]<class Plane>(const Plane& plane) HWY_ATTR {
+  terms::Where where = where_in(flow, settings, j);
+  where.drive = flow.drive;
+  all.in_plane(place, where, [&]<class Plane>(const Plane& plane) HWY_ATTR {
     if constexpr (!terms::kIsLocal<Plane>)
       add_to(sums, total_of(ForceTerms<Plane>{{plane, flow, settings}}, flow.u, j));
   });
@@ -140,10 +156,20 @@ void force_work(const Flow& flow, const Case& settings, const terms::Terms& all,
 }
 
 void mean_drag(const Flow& flow, const Case& settings, const terms::Terms& all, Index j,
-               DragSums<>& sums) {
+               bool on_wall, DragSums<>& sums) {
   all.in_plane(where_in(flow, settings, j), [&]<class Plane>(const Plane& plane) HWY_ATTR {
-    if constexpr (Plane::kPullsWall)
-      add_to(sums, total_of(DragTerms<Plane>{{plane, flow, settings}}, flow.u, j));
+    if constexpr (Plane::kPullsWall || Plane::kStandsInPlace)
+      if (Plane::kPullsWall == on_wall)
+        add_to(sums, total_of(DragTerms<Plane>{{plane, flow, settings}}, flow.u, j));
+  });
+}
+
+void source_work(const Flow& flow, const Case& settings, const terms::Terms& all, int field,
+                 Index j, SourceSums<>& sums) {
+  all.in_plane(where_in(flow, settings, j), [&]<class Plane>(const Plane& plane) HWY_ATTR {
+    if constexpr (Plane::kStandsInPlace)
+      if (plane.weight(field) != 0)
+        add_to(sums, total_of(SourceTerms<Plane>{{plane, flow, settings}, field}, flow.u, j));
   });
 }
 
@@ -169,6 +195,7 @@ void for_each_local_force(const Plane& plane, const Flow& flow, const Grid& grid
 
 HWY_EXPORT(force_work);
 HWY_EXPORT(mean_drag);
+HWY_EXPORT(source_work);
 
 ForceSums<> sum_force(const Flow& flow, const Case& settings, const terms::Terms& all, Index place,
                       Index j) {
@@ -191,6 +218,7 @@ ForceSums<> sum_force(const Flow& flow, const Case& settings, const terms::Terms
 DragSums<> sum_local_forces(const Flow& flow, const Case& settings, const terms::Terms& all,
                             Index j) {
   DragSums<> sums{};
+  HWY_DYNAMIC_DISPATCH(mean_drag)(flow, settings, all, j, false, sums);
   const auto add = [&](int c, Index /*k*/, Index /*i*/, double force) {
     (c == kU ? sums.x : sums.z) += force;
   };
@@ -201,7 +229,15 @@ DragSums<> sum_local_forces(const Flow& flow, const Case& settings, const terms:
 
 DragSums<> sum_drag(const Flow& flow, const Case& settings, const terms::Terms& all, Index j) {
   DragSums<> sums{};
-  HWY_DYNAMIC_DISPATCH(mean_drag)(flow, settings, all, j, sums);
+  HWY_DYNAMIC_DISPATCH(mean_drag)(flow, settings, all, j, true, sums);
+  return sums;
+}
+
+SourceSums<> sum_sources(const Flow& flow, const Case& settings, const terms::Terms& all,
+                         Index scalar, Index j) {
+  SourceSums<> sums{};
+  const int field = kComponents + static_cast<int>(scalar);
+  HWY_DYNAMIC_DISPATCH(source_work)(flow, settings, all, field, j, sums);
   return sums;
 }
 

@@ -12,5 +12,7 @@ ForceSums<> sum_force(const Flow& flow, const Case& settings, const terms::Terms
 DragSums<> sum_drag(const Flow& flow, const Case& settings, const terms::Terms& all, Index j);
 DragSums<> sum_local_forces(const Flow& flow, const Case& settings, const terms::Terms& all,
                             Index j);
+SourceSums<> sum_sources(const Flow& flow, const Case& settings, const terms::Terms& all,
+                         Index scalar, Index j);
 
 }  // namespace millrace::inline analysis

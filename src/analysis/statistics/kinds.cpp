@@ -3,7 +3,7 @@
 #include "analysis/statistics/spectra.hpp"
 #include "analysis/statistics/walls.hpp"
 #include "case/scales.hpp"
-#include "case/terms/traits.hpp"
+#include "case/terms/forces.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -32,6 +32,9 @@ Index of_drag(const Case& settings) {
 }
 Index of_local_forces(const Case& settings) {
   return terms::traits_of(settings).is_local ? kValuesIn<DragSums<>> : 0;
+}
+Index of_sources(const Case& settings) {
+  return terms::Forces::acts(settings) ? kValuesIn<SourceSums<>> : 0;
 }
 Index of_skewed_stress(const Case& settings) { return has_skewed_stress(settings) ? 1 : 0; }
 Index of_wave(const Case& settings) {
@@ -83,6 +86,7 @@ const std::array<StatisticKind, kStatisticCount> kStatisticKinds{{
   {"wall_wave_pdfs",      walls,  true,  true,  of_wave_pdfs},
   {"spanwise_flux",       all,    false, false, of_skewed_stress},
   {"local_forces",        all,    false, false, of_local_forces},
+  {"sources",             all,    true,  false, per_scalar<of_sources>},
 }};
 // clang-format on
 

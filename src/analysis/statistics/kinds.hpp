@@ -39,6 +39,7 @@ enum class Statistic {
   wall_wave_pdfs,
   spanwise_flux,  // vw on the lower face, if the stress is skewed
   local_forces,   // their DragSums
+  sources,        // each scalar's SourceSums, if the case has [[forces]]
 };
 
 struct StatisticKind {
@@ -54,7 +55,7 @@ struct StatisticKind {
   Statistic statistic() const;
 };
 
-inline constexpr Index kStatisticCount = 21;
+inline constexpr Index kStatisticCount = 22;
 extern const std::array<StatisticKind, kStatisticCount> kStatisticKinds;
 
 inline const StatisticKind& kind_of(Statistic statistic) {

@@ -5,10 +5,13 @@
 
 #include "analysis/statistics/budgets.hpp"
 #include "analysis/statistics/column.hpp"
+#include "analysis/statistics/ground_quantities.hpp"
 #include "analysis/statistics/scalar_quantities.hpp"
 #include "analysis/statistics/surface_layer.hpp"
 #include "analysis/statistics/wall_quantities.hpp"
 #include "analysis/statistics/walls.hpp"
+#include "case/relief.hpp"
+#include "case/terms/forces.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -152,9 +155,11 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& given)
   const ShearStresses stress = shear_stresses_of(averages, settings);
   add("stress/viscous", {2, 0}, between_faces(stress.viscous), kOdd);
   if (terms::traits_of(settings).pulls_wall)
-    add("stress/canopy", {2, 0}, between_faces(stress.canopy));
+    add(relief_of(settings).exists() ? "stress/surface" : "stress/canopy", {2, 0},
+        between_faces(stress.canopy));
   if (terms::traits_of(settings).is_local)
-    add("stress/turbines", {2, 0}, between_faces(stress.turbines));
+    add(terms::Forces::acts(settings) ? "stress/forces" : "stress/turbines", {2, 0},
+        between_faces(stress.turbines));
   // Since that is counted from the top, it does not fold.
   const bool turns = settings.flow.rotation[kV] != 0;
   if (turns) add("stress/coriolis", {2, 0}, between_faces(stress.coriolis), 0);
@@ -196,6 +201,7 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& given)
   add_scalar_quantities(averages, settings, quantities);
   add_surface_layer_quantities(averages, settings, quantities);
   add_spectra(averages, settings, quantities);
+  add_ground_quantities(averages, settings, quantities);
   if (averages.symmetry.folds) add_folded(settings, quantities);
   return quantities;
 }

@@ -48,6 +48,10 @@ void add_scalar_budgets(const Averages& averages, const Case& settings, Index nu
                          {"turbulent_diffusion", variance[kTurbulentDiffusion]},
                          {"molecular_diffusion", variance[kViscousDiffusion]}};
   add_dampings(settings, number, s.square, of_variance);
+  if (const auto sources = records_in<SourceSums<>>(averages(Statistic::sources)); !sources.empty())
+    of_variance.emplace_back(terms::Forces::kBudget.name,
+                             2.0 * column_of(sources, {number, std::ssize(settings.scalars)},
+                                             std::mem_fn(&SourceSums<>::product)));
   add_budget(of_variance,
              {.name = group_of(scalar) + "budgets/variance/",
               .dimension = {1, -1, 2, number},

@@ -5,6 +5,7 @@
 #include "analysis/statistics/column.hpp"
 #include "analysis/statistics/wall_quantities.hpp"
 #include "analysis/statistics/walls.hpp"
+#include "case/terms/forces.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -124,7 +125,7 @@ class ScalarProfiles {
   bool passes_across() const {
     const bool held_below = scalar_.values[0].has_value(),
                held_above = scalar_.values[1].has_value();
-    if (scalar_.source != 0) return false;
+    if (scalar_.source != 0 || terms::mapped_sources(settings_, scalar_).greatest > 0) return false;
     if (held_below && held_above) return given_[0] != given_[1];
     if (held_below || held_above) return given_[held_below ? 1 : 0] != 0;
     return given_[0] != 0 && given_[1] != 0 && (given_[0] < 0) != (given_[1] < 0);

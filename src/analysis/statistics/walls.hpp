@@ -41,12 +41,16 @@ bool is_sheared(const Case& settings);
 // instant's mean.
 bool has_unsteady_mean(const Case& settings);
 
+// For each face, the share of the fluid that lies below it. A steady total stress is linear in
+// that.
+std::vector<double> fluid_below_faces(const Case& settings);
+
 // Means over time, at each height, along x and z.
 struct MeanMomentum {
   InPlane velocity;  // in the walls' frame
   InPlane flux;      // uv and vw, on the lower face
-  InPlane drag;      // the canopy's force
-  InPlane thrust;    // the turbines'
+  InPlane drag;      // the force of the canopy, or of the ground
+  InPlane thrust;    // that of the turbines and the maps
 };
 
 // The shear stresses along one axis on all the faces. A force counts as the stress that would

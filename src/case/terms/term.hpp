@@ -24,6 +24,9 @@
 //                            multiply_add, negated_multiply_add, sqrt, abs, min and max
 //   at(field, shift = {})    the fluctuation, up to one cell away along each axis
 //   x(field), z(field)       where the field lives, in the walls' frame and within the box
+//   mapped(lines, j)         a map's values at the cells, in plane j (see case/cell_map.hpp)
+//   between(lines, j, dk, di, part)   the same, dk rows and di + part cells further on
+//   pressure(shift)          the last projection's, here or behind. Only if kIsImplicit
 //   kLeast                   the least positive normal Value
 //
 // Tiles and ranks compute some cells twice, so `at` must depend on nothing else.
@@ -79,6 +82,7 @@ struct Where {
   Index j = 0;
   double time = 0;
   std::array<const double*, kMostFields> means{};  // by plane; null if they are all zero
+  double drive = 0;                                // -dp/dx. It is given only for the budgets
 };
 
 struct PlaneDefaults {
@@ -87,6 +91,8 @@ struct PlaneDefaults {
   static constexpr bool kDampsOnly = false;
   static constexpr bool kPullsWall = false;  // as in Traits
   static constexpr bool kReadsScalars = false;
+  static constexpr bool kStandsInPlace = false;  // its mean counts with that of the local terms
+  static constexpr bool kIsImplicit = false;     // the stages do not add `at`, which only measures
 
   static double on_mean(int /*field*/) { return 0; }
   static double weight(int /*field*/) { return 0; }  // where it is 0, `at` is not called

@@ -6,15 +6,18 @@
 
 #include "case/terms/buoyancy.hpp"
 #include "case/terms/canopy.hpp"
+#include "case/terms/forces.hpp"
 #include "case/terms/rotation.hpp"
 #include "case/terms/sponge.hpp"
+#include "case/terms/surface.hpp"
 #include "case/terms/turbines.hpp"
 #include "case/terms/uniform_source.hpp"
 
 namespace millrace::inline cases::terms {
 
 // A stage adds them in this order, on which its bits depend. So a new one goes last.
-using Term = std::variant<Rotation, Canopy, Sponge, Buoyancy, UniformSource, Turbines>;
+using Term =
+    std::variant<Rotation, Canopy, Sponge, Buoyancy, UniformSource, Turbines, Forces, Surface>;
 
 template <class... Kinds>
 std::variant<typename Kinds::Plane...> planes_of(const std::variant<Kinds...>&);

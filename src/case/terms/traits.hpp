@@ -22,7 +22,7 @@ struct Traits {
   bool smooth = false;          // it makes no strong small eddies, which need finely rounded ghosts
   std::array<bool, kMostScalars> odd_scalars{};
   bool pulls_wall = false;  // the lower wall takes its reaction, which counts in that wall's stress
-  bool is_local = false;    // as in term.hpp, which ties the flow to its place along the walls
+  bool is_local = false;    // it stands in the walls' frame, and so ties the flow to its place
 };
 
 // What a term asks of every step of a case.

@@ -5,15 +5,20 @@
 
 #include "base/error.hpp"
 #include "case/case_file.hpp"
+#include "files/import/map_file.hpp"
 
 namespace millrace::inline cli {
+namespace {
 
-Path CaseInput::initial_file() const {
+Path named_by(const Path& case_file, const Path& given) {
   using std::filesystem::exists;
-  const Path given = settings.initial.path;
-  const Path beside = path.parent_path() / given;
+  const Path beside = case_file.parent_path() / given;
   return !exists(beside) && exists(given) ? given : beside;
 }
+
+}  // namespace
+
+Path CaseInput::initial_file() const { return named_by(path, settings.initial.path); }
 
 std::string read_case_text(const Path& path) {
   // One byte past the limit is enough for the parser to refuse, however large the file.
@@ -28,8 +33,12 @@ std::string read_case_text(const Path& path) {
 
 CaseInput case_of_text(const Path& path, const std::string& text, std::optional<Index> workers,
                        std::optional<std::string_view> original) {
-  CaseInput input{path, text, workers,
-                  parse_edited_case(text, original.value_or(text), path.string())};
+  const std::string whole =
+      with_maps(text, path.string(), [&](const std::string& given, const auto& names) {
+        return read_map_file(named_by(path, given), names);
+      });
+  CaseInput input{path, whole, workers,
+                  parse_edited_case(whole, original.value_or(text), path.string())};
   if (workers) override_workers(input.settings, *workers);
   return input;
 }

@@ -2,6 +2,7 @@
 
 #include "base/json.hpp"
 #include "case/case_file.hpp"
+#include "case/snapshot_times.hpp"
 
 namespace millrace::inline cli {
 
@@ -16,7 +17,7 @@ Case parent_of(Client& client, const Case& child) {
 }
 
 StartReport foresee_branch(const Case& parent, const Case& child) {
-  const double time = parent.time.end_time.value_or(0);
+  const double time = time_in_parent(child).value_or(parent.time.end_time.value_or(0));
   Conversion conversion = conversion_between(parent, time, 0, child);
   require_stated_turn(conversion, child);
   conversion.shift = 0;

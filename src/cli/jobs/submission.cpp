@@ -9,6 +9,7 @@
 #include "base/json.hpp"
 #include "case/case_file.hpp"
 #include "case/conversion.hpp"
+#include "case/snapshot_times.hpp"
 #include "cli/jobs/foreseen_start.hpp"
 #include "cli/text.hpp"
 #include "cluster/client/upload.hpp"
@@ -137,7 +138,8 @@ std::string Submitter::submit(const CaseInput& input, const std::string& request
   const InitialSettings& initial = input.settings.initial;
   const Json request = request_for(input, request_id);
   const bool is_new = initial.is_stored() && try_out(input, request_id);
-  if (shares_saves_ && initial.kind == StartKind::job && !initial.step && initial.job != after_)
+  if (shares_saves_ && initial.kind == StartKind::job && !initial.step &&
+      !time_in_parent(input.settings) && initial.job != after_)
     return send_with_shared_save(initial.job, request, is_new);
   return is_new && initial.kind == StartKind::file ? send_with_field(input, request)
                                                    : send(request);

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "case/scales.hpp"
+#include "case/terms/traits.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -155,7 +156,7 @@ void require_flow_with_wind(const Survey& survey, const Grid& grid, const Case& 
 
 // A flow through the channel, however strong, moves the cells beside two smooth walls nearly alike.
 void require_sliding_of_walls(const Survey& survey, const Case& settings) {
-  if (settings.walls.open || settings.canopy.drag != 0) return;
+  if (settings.walls.open || terms::traits_of(settings).pulls_wall) return;
   const InPlane walls = sliding_velocity(settings);
   const double half = settings.initial.scale.value_or(1) / 2;
   const InPlane cells{half * (survey.mean_u.back() - survey.mean_u.front()),
@@ -333,7 +334,7 @@ void require_plausible(const Survey& survey, const Case& settings, double factor
         "meant, set initial.exact_zeros = true",
         100 * survey.empty_share);
   if (settings.flow.viscosity > 0 && has_walls_at_rest(settings) && !settings.walls.open &&
-      settings.canopy.drag == 0)
+      !terms::traits_of(settings).pulls_wall)
     require_two_walls(survey.mean_u, kAtRest * expected / scale);
   require_right_units(survey.bulk_velocity, settings, factor);
   require_same_units(survey);

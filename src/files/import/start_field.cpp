@@ -83,7 +83,7 @@ class CheckedField : public ArraySource {
         if (std::ranges::count(found_.scalars, scalar.array_name()) > 0)
           require_range(scalar);
         else
-          require_working_buoyancy(scalar);
+          require_working_buoyancy(settings_, scalar);
     } catch (const BadInput&) {
       throw;
     } catch (const std::runtime_error& error) {

@@ -84,14 +84,17 @@ std::string about_walls(const Statistics& statistics, const Case& settings) {
   std::string text;
   const auto add = [&](const std::string& words, const std::string& name) {
     const Quantity* quantity = statistics.find(name);
-    if (quantity == nullptr) return;
+    if (quantity == nullptr || std::isnan(quantity->values[0])) return;
     text += fmt::format(" {} is {:.4g} at the bottom", words, quantity->values[0]);
-    text +=
-        settings.walls.open ? "." : fmt::format(", and {:.4g} at the top.", quantity->values[1]);
+    text += settings.walls.open || std::isnan(quantity->values[1])
+                ? "."
+                : fmt::format(", and {:.4g} at the top.", quantity->values[1]);
   };
   if (!statistics.symmetry().folds && statistics.has_wall_units()) add("Reτ", "walls/re_tau");
   add("The stress's veer in degrees", "walls/veer");
   add("The power spent on each unit of area", "walls/power");
+  add("The roughness function", "walls/roughness_function");
+  add("The roughness length", "walls/roughness_length");
   add("The Obukhov length", "walls/obukhov_length");
   for (const ScalarSettings& scalar : settings.scalars)
     add("The Nusselt number of " + scalar.name, group_of(scalar) + "nusselt");

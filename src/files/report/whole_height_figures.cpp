@@ -44,6 +44,9 @@ void add_whole_height_figures(const Statistics& statistics, const Case& settings
                                        {"viscous", "stress/viscous"},
                                        {"total", "stress/total"},
                                        {"canopy", "stress/canopy"},
+                                       {"ground", "stress/surface"},
+                                       {"turbines", "stress/turbines"},
+                                       {"forces", "stress/forces"},
                                        {"Coriolis", "stress/coriolis"}},
                                       true);
     const auto total = statistics.in_wall_units(*statistics.find("stress/total")).values;

@@ -77,6 +77,36 @@ struct Place {
     return Value(hn::IfThenElse(in_row_before(), of_row(k - 1), of_row(k)));
   }
 
+  // lines.from(j, k, i) points to a map's floats, from that cell on along x.
+  template <class Lines>
+  Value mapped(const Lines& lines, Index j) const {
+    return Value(read(starts_in(lines, j, 0, 0), 0));
+  }
+  template <class Lines>
+  Value between(const Lines& lines, Index j, Index dk, Index di, double part) const {
+    const auto starts = starts_in(lines, j, dk, di);
+    const auto behind = read(starts, 0);
+    return Value(HWY_NAMESPACE::multiply_add(all(part), read(starts, 1) - behind, behind));
+  }
+
+  // For this row, and for the lanes of the row before.
+  template <class Lines>
+  std::array<const float*, 2> starts_in(const Lines& lines, Index j, Index dk, Index di) const {
+    return {lines.from(j, k + dk, i + di),
+            shared > 0 ? lines.from(j, k + dk - 1, i + di + pitch) : nullptr};
+  }
+  hn::Vec<Tag> read(std::array<const float*, 2> starts, Index ahead) const {
+    const auto own = widened(starts[0] + ahead);
+    return shared > 0 ? hn::IfThenElse(in_row_before(), widened(starts[1] + ahead), own) : own;
+  }
+  static hn::Vec<Tag> widened(const float* values) {
+    const auto floats = hn::LoadU(hn::Rebind<float, Tag>(), values);
+    if constexpr (std::is_same_v<hn::TFromD<Tag>, float>)
+      return floats;
+    else
+      return hn::PromoteTo(Tag(), floats);
+  }
+
   static hn::Vec<Tag> all(auto value) { return Value(static_cast<double>(value)).lanes; }
   hn::Mask<Tag> in_row_before() const { return hn::Iota(Tag(), 0) < all(shared); }
 

@@ -29,6 +29,7 @@ class ImplicitLines {
         below_(plane.next.below.slots[0]),
         here_(plane.next.here.slots[0]),
         above_(plane.next.above.slots[0]),
+        diagonals_(plane.diagonals),
         pitch_(plane.patch.pitch),
         places_(plane.patch.template whole_vectors<Real>()),
         backs_(weights(&BandRow::back)) {
@@ -58,23 +59,23 @@ class ImplicitLines {
       const Vector<Real> r = load(here_ + at);
       writer_.replace(r, pivot[c] * multiply_add(lower[c], load(below_ + at), r), here_ + at);
     };
-    walk(excess.vectors | below.backs.vectors, in_band, eliminate_in_band,
-         [&](Index number) HWY_ATTR {
-           const Real* const from = below.backs.vectors.has(number)
-                                        ? std::exchange(unread, unread + kBacks)
-                                        : of_band.data();
-           const bool has_excess = excess.vectors.has(number);
-           if (!has_excess && !in_band) return;
-           bool differs = false;
-           for (Index lane = 0; lane < kVector; lane += kLanes<Real>) {
-             const Index place = CellFlags::place_of<Real>(number) + lane;
-             differs |= has_excess
-                            ? eliminate_own<true>(terms, place, from + lane, unwritten + lane)
-                            : eliminate_own<false>(terms, place, from + lane, unwritten + lane);
-           }
-           backs.vectors.set_if(differs, number);
-           unwritten += static_cast<Index>(differs) * kBacks;
-         });
+    CellFlags own = excess.vectors | below.backs.vectors;
+    if (diagonals_ != nullptr) own = own | diagonals_->vectors;
+    walk(own, in_band, eliminate_in_band, [&](Index number) HWY_ATTR {
+      const Real* const from =
+          below.backs.vectors.has(number) ? std::exchange(unread, unread + kBacks) : of_band.data();
+      const bool has_excess = excess.vectors.has(number);
+      if (!has_excess && !in_band && (diagonals_ == nullptr || !diagonals_->vectors.has(number)))
+        return;
+      bool differs = false;
+      for (Index lane = 0; lane < kVector; lane += kLanes<Real>) {
+        const Index place = CellFlags::place_of<Real>(number) + lane;
+        differs |= has_excess ? eliminate_own<true>(terms, place, from + lane, unwritten + lane)
+                              : eliminate_own<false>(terms, place, from + lane, unwritten + lane);
+      }
+      backs.vectors.set_if(differs, number);
+      unwritten += static_cast<Index>(differs) * kBacks;
+    });
     return writer_.growth();
   }
 
@@ -145,6 +146,7 @@ class ImplicitLines {
       const Vector<Real> old = load(here_ + at);
       RowOfLines<Real> row = plain_[c];
       row.r = old;
+      if (diagonals_ != nullptr) row.own = row.own + load(diagonals_->values + at);
       if constexpr (kExcess) terms.add(around, c, row);
       const Vector<Real> pivot =
           all(1) / negated_multiply_add(row.lower, load(backs_below + c * kVector),
@@ -160,6 +162,7 @@ class ImplicitLines {
   const Real* below_;
   Real* const here_;
   const Real* const above_;
+  const CellDiagonals<Real>* const diagonals_;
   const Index pitch_;
   const Range places_;
   // The band's.

@@ -118,6 +118,13 @@ struct OwnBacks {
   Real* values = nullptr;  // for each of those in turn, a widest vector for each slot
 };
 
+// What some cells of a plane add to `own`, each by itself.
+template <class Real>
+struct CellDiagonals {
+  CellFlags vectors;       // those in which any adds something
+  Real* values = nullptr;  // slot 0 of a scratch sheet
+};
+
 // A plane of a *system*, which is some planes that are joined in y.
 template <class Real>
 struct ImplicitPlane {
@@ -127,6 +134,7 @@ struct ImplicitPlane {
   Stencil<Real> next;
   Patch patch;
   bool is_scalar = false;  // if so, there is one slot, which has the rows of kU
+  const CellDiagonals<Real>* diagonals = nullptr;  // null if it has none
 };
 
 // What the excess of a plane is made of.
@@ -150,7 +158,7 @@ struct EliminatedPlane {
 // that it wrote there, less those of all that it wrote over.
 //
 // The first half goes up the system. It fills `backs`, whose `values` need room for the vectors of
-// the excess and of the backs below.
+// the excess, of the diagonals and of the backs below.
 template <class Real>
 BitSum<Real> eliminate_plane(const ImplicitPlane<Real>& plane, const Excess<Real>& excess,
                              const EliminatedPlane<Real>& below, OwnBacks<Real>& backs);

@@ -4,11 +4,12 @@
 #include <utility>
 
 #include "case/drives.hpp"
+#include "case/ground.hpp"
 #include "case/scales.hpp"
 #include "case/step_size.hpp"
 #include "physics/convection.hpp"
 #include "physics/reference/terms.hpp"
-#include "physics/scheme.hpp"
+#include "physics/seepage.hpp"
 
 namespace millrace::inline physics {
 namespace {
@@ -71,15 +72,30 @@ Equation stage_equation(const WholeGrid& op, const Band& band, const StageInput&
   return e;
 }
 
-// `more` gives the terms that rate_of_change leaves out.
+// Adds the ground's implicit term. `p` is given in the stage before the projection.
+void hold_to_ground(const WholeGrid& op, const Band& band, const StageInput& input,
+                    const WholeField* p, int c, Cell cell, Equation& e) {
+  const auto ground = ground_of(op.settings);
+  if (!ground) return;
+  const double rate = *ground->components.at(c).rates.from(cell[kV], cell[kW], cell[kU]);
+  double wanted = c == kU ? -op.settings.flow.frame_velocity : 0;
+  if (p != nullptr && rate == kRateInSolid)
+    wanted -= seepage_time(band, input.stage, input.h, c, cell[kV]) * op.grad(*p, c, cell);
+  e.own += input.h * input.stage.rate * rate;
+  e.r += input.h * input.stage.rate * rate * (wanted - op.at(input.now, c, cell));
+}
+
+// `more` gives the terms that rate_of_change leaves out, and `p` is as in hold_to_ground.
 Level after_stage(const WholeGrid& op, std::span<const Band> bands, const StageInput& input,
-                  const std::function<double(int, Cell)>& more) {
+                  const std::function<double(int, Cell)>& more, const WholeField* p = nullptr) {
   Level next{{}, input.end_time};
   for (int c = 0; c < std::ssize(bands); ++c) {
     const WholeField change = op.solve_lines([&](Cell cell) {
       if (c == kV && cell[kV] == 0) return Equation{1, 0, 0, 0};
-      return stage_equation(op, bands[c], input, c, cell,
-                            rate_of_change(op, input.now, c, cell) + more(c, cell));
+      Equation e = stage_equation(op, bands[c], input, c, cell,
+                                  rate_of_change(op, input.now, c, cell) + more(c, cell));
+      hold_to_ground(op, bands[c], input, p, c, cell, e);
+      return e;
     });
     next.fields.push_back(
         op.field([&](Cell cell) { return op.at(input.now, c, cell) + op.at(change, cell); }));
@@ -90,6 +106,7 @@ Level after_stage(const WholeGrid& op, std::span<const Band> bands, const StageI
 // The same case with one cell in each plane. A wave that travels along the walls has no mean.
 Case column_of(Case settings) {
   settings.grid.nx = settings.grid.nz = 1;
+  settings.own.edit<Relief>() = {};
   if (settings.walls.oscillation.value_or(Oscillation{}).wavenumber != 0)
     settings.walls.oscillation.reset();
   return settings;
@@ -235,16 +252,21 @@ void reference_step(const Case& settings, const Band& band, double h, double lon
         damped[c][j++] += h * stage.share * mean;
     }
     const std::vector<WholeField> thrust = turbine_forces(op, flow.discs, now.time);
-    older = std::exchange(
-        now, after_stage(op, bands, {stage, h, older, now, end_time}, [&](int c, Cell cell) {
-          double rate = uniform(c, cell) + damping(op, now, alone, c, cell);
-          if (c < kComponents) rate += op.at(thrust[c], cell) - op.grad(p, c, cell);
-          if (c == kU || (c == kW && has_cross_flow(settings)))
-            rate += (c == kU ? stage.mean_u_share : kMeanFlowShare) *
-                    (c == kU ? mean_u : mean_w)[cell[kV]] *
-                    (op.div(now, cell) + op.div(now, moved(cell, c, -1))) / 2;
-          return rate;
-        }));
+    older = std::exchange(now,
+                          after_stage(
+                              op, bands, {stage, h, older, now, end_time},
+                              [&](int c, Cell cell) {
+                                double rate = uniform(c, cell) + damping(op, now, alone, c, cell) +
+                                              mapped_forces(op, now, c, cell);
+                                if (c < kComponents)
+                                  rate += op.at(thrust[c], cell) - op.grad(p, c, cell);
+                                if (c == kU || (c == kW && has_cross_flow(settings)))
+                                  rate += (c == kU ? stage.mean_u_share : kMeanFlowShare) *
+                                          (c == kU ? mean_u : mean_w)[cell[kV]] *
+                                          (op.div(now, cell) + op.div(now, moved(cell, c, -1))) / 2;
+                                return rate;
+                              },
+                              n + 1 == stages.size() ? &p : nullptr));
     older_alone = std::exchange(
         alone, after_stage(column, bands, {stage, h, older_alone, alone, end_time}, uniform));
   }

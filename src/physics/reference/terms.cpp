@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "case/terms/forces.hpp"
 #include "case/terms/sponge.hpp"
 
 namespace millrace::inline physics::reference {
@@ -84,6 +85,41 @@ double buoyancy(const WholeGrid& whole, const Level& now, int c, Cell cell) {
 }
 
 }  // namespace
+
+double mapped_forces(const WholeGrid& whole, const Level& now, int field, Cell cell) {
+  const Case& settings = whole.settings;
+  const Grid& grid = whole.grid;
+  const double x = static_cast<double>(cell[kU]) - (field == kU ? 0.5 : 0) +
+                   settings.flow.frame_velocity * now.time / grid.dx();
+  const auto value_of = [&](const CellMap& map) {
+    double sum = 0, heights = 0;
+    for (const Cell side : {cell, field == kV || field == kW ? moved(cell, field, -1) : cell}) {
+      const auto at = [&](double i) -> double {
+        return map.at(side[kV], side[kW], std::lround(i));
+      };
+      sum += grid.dy(side[kV]) *
+             std::lerp(at(std::floor(x)), at(std::floor(x) + 1), x - std::floor(x));
+      heights += grid.dy(side[kV]);
+    }
+    return sum / heights;
+  };
+  double rate = 0;
+  for (const terms::MappedForce& force : terms::Forces::of(settings)) {
+    const auto given = [&](const std::string& name) {
+      return force.maps.contains(name) ? force.factor.at(now.time) * value_of(force.maps.at(name))
+                                       : 0;
+    };
+    if (field >= kComponents) {
+      if (force.scalar == settings.scalars[field - kComponents].name) rate += given("source");
+      continue;
+    }
+    const Vector u = relative_velocity(whole, now, field, cell, {});
+    rate += given(std::string("force_") + "xyz"[field]) -
+            (given("linear_drag") + given("quadratic_drag") * std::hypot(u[kU], u[kV], u[kW])) *
+                u[field];
+  }
+  return rate;
+}
 
 double damping(const WholeGrid& whole, const Level& now, const Level& means, int field, Cell cell) {
   const auto [depth, rate] = whole.settings.own.of<terms::Sponge::Settings>();

@@ -12,4 +12,7 @@ double rate_of_change(const WholeGrid& whole, const Level& now, int field, Cell 
 // The sponge's term, which that leaves out. `means` has one cell in each plane.
 double damping(const WholeGrid& whole, const Level& now, const Level& means, int field, Cell cell);
 
+// Of the case's [[forces]], which rate_of_change leaves out too.
+double mapped_forces(const WholeGrid& whole, const Level& now, int field, Cell cell);
+
 }  // namespace millrace::inline physics::reference

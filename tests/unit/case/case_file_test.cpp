@@ -285,10 +285,9 @@ TEST(SettingAKey, LeavesComplaintsWithTheLinesOfTheFile) {
   EXPECT_THAT(complaint_after(inline_table, "time.dt", "1"), HasSubstr("a line 1: time.steps"));
 }
 
-TEST(SettingAKey, PointsFromATimeOfTheStartToItsStep) {
-  EXPECT_THAT(complaint_of([] { with_key(kSmallest, "a", "initial.time", "40"); }),
-              HasSubstr("give its step"));
-  EXPECT_THAT(complaint(kSmallest + "[initial]\ntime = 40"), HasSubstr("give its step"));
+TEST(SettingAKey, TakesATimeOfTheStartOnlyForABranch) {
+  EXPECT_THAT(complaint(with_key(kSmallest, "a", "initial.time", "40")),
+              HasSubstr("only with kind = \"job\""));
 }
 
 TEST(RemovingAKey, KeepsTheRestHoweverItsTableIsWritten) {

@@ -1,8 +1,7 @@
 #include <random>
 
 #include "case/step_size.hpp"
-#include "case/terms/sponge.hpp"
-#include "case/terms/turbines.hpp"
+#include "case/terms/terms.hpp"
 #include "physics/fields.hpp"
 #include "physics/reference/step.hpp"
 #include "pressure/pressure_solver.hpp"
@@ -85,6 +84,39 @@ void change_drives(Case& settings) {
   }
 }
 
+// It is 0 in its first plane, row and cell, so that its window is not its period.
+CellMap random_map(Index ny, Index nz, Index nx) {
+  std::vector<float> values;
+  for (Index n = 0; n < ny * nz * nx; ++n) {
+    const bool is_edge =
+        (nx > 1 && n % nx == 0) || (nz > 1 && n / nx % nz == 0) || (ny > 1 && n < nz * nx);
+    values.push_back(is_edge ? 0 : static_cast<float>(0.1 + 0.1 * std::sin(n * n + nx)));
+  }
+  return {{{0, ny}, {0, nz}, {0, nx}}, values};
+}
+
+void add_maps(Case& settings) {
+  const Index ny = settings.grid.ny(), nz = settings.grid.nz, nx = settings.grid.nx;
+  auto& all = settings.own.edit<terms::Forces::Settings>().all;
+  all = {{{{"force_x", random_map(ny, nz, nx)},
+           {"force_y", random_map(ny, 1, nx)},
+           {"force_z", random_map(1, nz, nx)},
+           {"linear_drag", random_map(ny, nz, 1)},
+           {"quadratic_drag", random_map(ny, nz, nx)}},
+          Polyline::through({{0, 0.5}, {1, 1}})}};
+  if (!settings.scalars.empty())
+    all.push_back({{{"source", random_map(ny, nz, nx)}}, -2, settings.scalars.back().name});
+}
+
+void add_ground(int trial, Case& settings) {
+  const bool is_ribbed = trial % 3 == 1;
+  const CellMap heights = random_map(1, settings.grid.nz, is_ribbed ? 1 : settings.grid.nx);
+  Relief relief{.map = heights, .crest = heights.greatest()};
+  relief.survey(settings.grid);
+  settings.own.edit<Relief>() = relief;
+  if (!is_ribbed) settings.flow.frame_velocity = 0;
+}
+
 // Each feature has its own period among the trials, so that they meet in many combinations.
 void add_features(int trial, Case& settings) {
   Grid& grid = settings.grid;
@@ -111,6 +143,7 @@ void add_features(int trial, Case& settings) {
   if (trial % 4 >= 2)
     settings.own.edit<terms::Turbines::Settings>().all = {{{0.3, -0.5, 0.1}, 0.9, 1.3, 0},
                                                           {{2, -0.45, 2}, 0.8, 2, -25}};
+  if (trial % 3 == 2) add_maps(settings);
   if (trial % 8 < 3) return;
   change_drives(settings);
   for (ScalarSettings& scalar : settings.scalars) {
@@ -127,7 +160,7 @@ TEST(FusedStep, AgreesWithThePlainReference) {
   };
   int with_excess = 0;
 
-  for (int trial = 0; trial < 44; ++trial) {
+  for (int trial = 0; trial < 50; ++trial) {
     const Index nx = trial == 32 ? 540 : trial % 8 == 0 ? draw(97, 110) : draw(8, 30);
     const Index nz = trial % 8 == 1 ? draw(31, 40) : draw(8, 13);
     Case settings =
@@ -135,7 +168,7 @@ TEST(FusedStep, AgreesWithThePlainReference) {
                  tanh_faces(trial % 2 == 0 ? draw(3, 60) : draw(60, 130), 0.5 * draw(0, 6))},
                 std::pow(10.0, -draw(2, 5)), 0.1 * draw(0, 9));
     if (trial % 3 == 0) settings = driven_by_gradient(settings, 0.01);
-    if (trial >= 24) add_features(trial, settings);
+    if (trial >= 24) (trial < 44 ? add_features : add_ground)(trial, settings);
     settings.time.dt = 0.2;
     Arrays rolls = sample(settings.grid, [&](int component, double x, double y, double z) {
       const double noise = 1e-3 * std::sin(1e3 * (x * x + y + z * z + component));

@@ -1,9 +1,9 @@
 #include "cluster/coordinator/store/etcd_client.hpp"
 
-#include <openssl/evp.h>
-
 #include "base/json.hpp"
 #include "base/lanes.hpp"
+
+#include "base/base64.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -13,22 +13,6 @@ constexpr Index kLanes = 4;
 constexpr Seconds kPagePatience(10);
 constexpr Seconds kMemberPatience(3);
 constexpr Seconds kProbePatience(1.5);
-
-std::string to_base64(std::string_view plain) {
-  std::string coded(4 * ceil_div(std::ssize(plain), 3), '\0');
-  EVP_EncodeBlock(writable_bytes_of(std::span(coded)).data(), bytes_of(plain).data(),
-                  static_cast<int>(plain.size()));
-  return coded;
-}
-
-std::string from_base64(std::string_view coded) {
-  std::string plain(coded.size(), '\0');
-  const int size = EVP_DecodeBlock(writable_bytes_of(std::span(plain)).data(),
-                                   bytes_of(coded).data(), static_cast<int>(coded.size()));
-  if (size < 0) fail("etcd sent malformed base64");
-  plain.resize(size - (coded.ends_with("==") ? 2 : coded.ends_with('=') ? 1 : 0));
-  return plain;
-}
 
 // The keys that begin with `prefix`, whose last byte is ASCII.
 Json key_range(const std::string& prefix) {

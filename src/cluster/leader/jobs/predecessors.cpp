@@ -2,6 +2,8 @@
 
 #include "base/error.hpp"
 #include "case/idle_keys.hpp"
+#include "case/snapshot_times.hpp"
+#include "case/step_size.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/losses.hpp"
@@ -20,11 +22,32 @@ bool has_finished(const Job& job) {
   return job.life().is(Phase::finished) && job.durable->progress.life.is(Phase::finished);
 }
 
-DatasetId parent_save(Cluster& cluster, const InitialSettings& initial,
-                      std::optional<Index> shared) {
+// That of the first step which reached that time.
+DatasetId snapshot_at(Cluster& cluster, const Job& parent, double time) {
+  const double longest_step = StepSize(parent.spec().settings).longest();
+  std::string times;
+  for (const DatasetId& snapshot : kept_datasets(cluster, parent.id, DatasetKind::save)) {
+    const double own = cluster.datasets.at(snapshot).next.manifest.header.field.time;
+    if (with_rounding(own) >= time && own <= time + longest_step) return snapshot;
+    times += fmt::format("{} {:.6g}", times.empty() ? "; it has them at" : ",", own);
+  }
+  fail<BadInput>("job {} has no snapshot at time {}{:.300}", parent.id, time, times);
+}
+
+void require_snapshot_time(const JobId& id, const Case& parent, double time) {
+  constexpr double kRounding = 1e-7;
+  const double before = time * (1 - kRounding);
+  if (count_snapshot_times_exactly(parent.output, before, with_rounding(time)) == 0 ||
+      before > parent.time.end_time.value_or(time))
+    fail<BadInput>("job {} takes no snapshot at time {}; give one of its snapshot times", id, time);
+}
+
+DatasetId parent_save(Cluster& cluster, const Case& child, std::optional<Index> shared) {
+  const InitialSettings& initial = child.initial;
   const Job* const parent = existing_job(cluster, initial.job);
   if (parent == nullptr)
     fail<BadInput>("[initial] names job {}, and there is no such job", initial.job);
+  if (const auto time = time_in_parent(child)) return snapshot_at(cluster, *parent, *time);
   const Progress& progress = parent->durable->progress;
   for (const SavePoint& point : progress.fallbacks)
     if (point.save && initial.step == point.row.step && point.row.step < progress.saved())
@@ -70,7 +93,7 @@ void release(Cluster& cluster, Job& job) {
 
 void start_from_parent(Cluster& cluster, JobSpec& spec, std::optional<Index> shared) {
   const Case& child = spec.settings;
-  spec.start = parent_save(cluster, child.initial, shared);
+  spec.start = parent_save(cluster, child, shared);
   require_parent_whole(cluster, cluster.jobs.at(child.initial.job), *spec.start);
   require_fillable(cluster.datasets.at(*spec.start).next.manifest.header.field.grid, child.grid);
   spec.conversion = conversion_for(cluster, spec);
@@ -104,8 +127,11 @@ void convert_earlier_branches(Cluster& cluster) {
 void require_fit_to_parent(const Cluster& cluster, const Case& child) {
   if (child.initial.kind != StartKind::job) return;
   const Case& parent = cluster.jobs.at(child.initial.job).spec().settings;
+  if (const auto time = time_in_parent(child))
+    require_snapshot_time(child.initial.job, parent, *time);
   for (const ScalarSettings& scalar : child.scalars)
-    if (!stored_name_of(scalar, child, scalar_names(parent))) require_working_buoyancy(scalar);
+    if (!stored_name_of(scalar, child, scalar_names(parent)))
+      require_working_buoyancy(child, scalar);
   try {
     require_stated_turn(conversion_between(parent, 0, 0, child), child);
   } catch (const BadInput& error) {

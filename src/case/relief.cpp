@@ -1,0 +1,78 @@
+#include "case/relief.hpp"
+
+#include <cmath>
+#include <numbers>
+#include <numeric>
+
+#include "base/json.hpp"
+#include "base/portable_math.hpp"
+
+namespace millrace::inline cases {
+namespace {
+
+// The values stand at the cells' centres.
+double between_centres(const CellMap& map, double cells_in_x, double cells_in_z) {
+  const double x = std::floor(cells_in_x - 0.5), z = std::floor(cells_in_z - 0.5);
+  const auto in_row = [&](Index ahead) {
+    const Index k = static_cast<Index>(z) + ahead, i = static_cast<Index>(x);
+    return std::lerp(double{map.at(0, k, i)}, double{map.at(0, k, i + 1)}, cells_in_x - 0.5 - x);
+  };
+  return std::lerp(in_row(0), in_row(1), cells_in_z - 0.5 - z);
+}
+
+}  // namespace
+
+using Shape = Relief::Shape;
+MILLRACE_JSON_ENUM(Shape, {Relief::Shape::sinusoid, "sinusoid"}, {Relief::Shape::cubes, "cubes"},
+                   {Relief::Shape::riblets, "riblets"})
+MILLRACE_JSON(Relief, map, shape, spacing, crest, mean_height, mean_deviation, mean_slope)
+
+double Relief::height_at(const Grid& grid, double x, double z) const {
+  if (map) return between_centres(*map, x / grid.dx(), z / grid.dz());
+  const auto share = [&](double place, double length) -> double {
+    constexpr double kRounding = 1e-9;  // a point on a cube's side is inside it
+    if (length == 0) return 1;
+    if (shape == Shape::sinusoid) return portable::cos(2 * std::numbers::pi * place / length);
+    if (shape == Shape::riblets) return 1 - 2 * std::abs(std::remainder(place, length)) / length;
+    return std::abs(std::remainder(place - crest / 2, length)) <= crest / 2 + kRounding ? 1 : 0;
+  };
+  const double product = share(x, spacing[0]) * share(z, spacing[1]);
+  return crest * (shape == Shape::sinusoid ? (1 + product) / 2 : product);
+}
+
+Box Relief::period(const Grid& grid) const {
+  if (map) return map->period();
+  const auto cells_in = [](Index cells, double length, double each) {
+    return Range{0, each == 0 ? 1 : cells / std::gcd(cells, Index{std::lround(length / each)})};
+  };
+  return {{0, 1}, cells_in(grid.nz, grid.lz, spacing[1]), cells_in(grid.nx, grid.lx, spacing[0])};
+}
+
+// Beyond a map's window the height is 0.
+void Relief::survey(const Grid& grid) {
+  const Box all = period(grid);
+  Box part = map ? map->window() : all;
+  part.x.end = std::min(part.x.end + 1, part.x.begin + all.x.size());
+  const auto count = static_cast<double>(all.size());
+  const auto at_centre = [&](Index k, Index i) {
+    return map ? map->at(0, k, i)
+               : height_at(grid, (static_cast<double>(i) + 0.5) * grid.dx(),
+                           (static_cast<double>(k) + 0.5) * grid.dz());
+  };
+  std::vector<double> heights;
+  mean_height = mean_slope = 0;
+  for (Index k = part.z.begin; k < part.z.end; ++k) {
+    double before = at_centre(k, part.x.begin - 1);
+    for (Index i = part.x.begin; i < part.x.end; ++i) {
+      const double height = heights.emplace_back(at_centre(k, i));
+      mean_height += height / count;
+      mean_slope += std::abs(height - before) / (count * grid.dx());
+      before = height;
+    }
+  }
+  mean_deviation = 0;
+  for (const double height : heights)
+    mean_deviation += 2 * std::max(height - mean_height, 0.0) / count;
+}
+
+}  // namespace millrace::inline cases

@@ -1,0 +1,147 @@
+#include "case/terms/forces.hpp"
+
+namespace millrace::inline cases::terms {
+namespace {
+
+using Settings = Forces::Settings;
+
+constexpr std::size_t kMostForces = 16;
+// A force may move fluid at rest by a seventh of a cell in a step, as the pressure gradient may.
+// That is the step of a drive whose frequency is this times the root of the force over the cell.
+constexpr double kFrequencyOfPush = 0.66;
+// A map that varies along x passes at most one cell in a step, as a turbine does.
+constexpr double kFrequencyOfPassing = 0.25;
+
+Forces::Kind kind_of(std::string_view name) {
+  return static_cast<Forces::Kind>(std::ranges::find(kMapsOfForces, name) - kMapsOfForces.begin());
+}
+
+std::string read_scalar(const Section& section, bool has_source, const Case& c) {
+  const auto given = section.find("scalar");
+  if (!has_source) {
+    if (given) given->reject("has an effect only if the file has a dataset source");
+    return "";
+  }
+  if (c.scalars.empty())
+    section.find("path")->reject("names a file with a source, but the case has no [[scalars]]");
+  if (!given && c.scalars.size() == 1) return c.scalars.front().name;
+  std::vector<std::string_view> names;
+  names.reserve(c.scalars.size());
+  for (const ScalarSettings& scalar : c.scalars) names.push_back(scalar.name);
+  return c.scalars[section.require({{"scalar"}, "\"heat\""}).choice(names)].name;
+}
+
+MappedForce read_force(const Section& section, const Case& c) {
+  MappedForce force{maps_of(section, kMapsOfForces, c.grid)};
+  force.scalar = read_scalar(section, force.maps.contains("source"), c);
+  const auto factor = section.find("factor");
+  if (factor) force.factor = read_in_time(*factor);
+  for (const auto& [name, map] : force.maps) {
+    if (kind_of(name) < Forces::kLinearDrag) continue;
+    if (map.least() < 0)
+      section.find("path")->reject(fmt::format(
+          "names a file whose {} falls to {:.4g}; a drag is 0 or more", name, map.least()));
+    if (factor && force.factor.least() < 0) factor->reject("must be 0 or more for a drag");
+  }
+  return force;
+}
+
+// v's face takes from the plane below too.
+std::vector<double> strongest_by_plane(const CellMap& map, double factor, Index ny) {
+  const Box& window = map.window();
+  if (map.period().y.size() == 1) return std::vector(ny, factor * map.strongest());
+  std::vector<double> strongest(ny + 1);
+  for (Index j = window.y.begin; j < window.y.end; ++j)
+    for (Index k = window.z.begin; k < window.z.end; ++k)
+      for (Index i = window.x.begin; i < window.x.end; ++i)
+        for (const Index plane : {j, j + 1})
+          strongest[plane] = std::max(strongest[plane], factor * std::abs(map.at(j, k, i)));
+  return strongest;
+}
+
+double size_of(const Polyline& factor) { return std::max(factor.greatest(), -factor.least()); }
+
+}  // namespace
+
+MILLRACE_JSON(MappedForce, maps, factor, scalar)
+
+KeyTable Forces::keys() {
+  const auto read = [](const Entry& entry, Case& c) {
+    for (const Entry& table : entry.list(kMostForces)) {
+      MappedForce force = read_force(Section(table, case_schema()), c);
+      c.own.edit<Settings>().all.push_back(std::move(force));
+    }
+  };
+  return {.keys = {{.name = "forces",
+                    .settings = {since(kVersionOfThingsInFlow, OWN_SETTING(forces, all))},
+                    .read = read,
+                    .members = {"path", "factor", "scalar", "data"}}}};
+}
+
+// A pattern that varies along both x and z may be oblique, and then turns the flow.
+Traits Forces::traits(const Case& settings) {
+  bool turns = false, changes = false;
+  for (const MappedForce& force : of(settings)) {
+    changes |= force.factor.varies();
+    for (const auto& [name, map] : force.maps)
+      turns |= kind_of(name) == kAlongZ ||
+               (kind_of(name) != kSource && map.period().x.size() > 1 && map.period().z.size() > 1);
+  }
+  return {
+      .no_cross_flow = !turns, .stress_along_x = !turns, .steady_mean = !changes, .is_local = true};
+}
+
+Limits Forces::limits(const Case& settings) {
+  const Grid& grid = settings.grid;
+  double push = 0;
+  for (const Kind kind : {kAlongX, kAlongY, kAlongZ}) push += sizes(settings, kind).greatest;
+  double frequency = kFrequencyOfPush * std::sqrt(push / std::min(grid.dx(), grid.dz()));
+  for (const MappedForce& force : of(settings))
+    for (const auto& [name, map] : force.maps)
+      if (map.period().x.size() > 1)
+        frequency = std::max(
+            frequency, kFrequencyOfPassing * std::abs(settings.flow.frame_velocity) / grid.dx());
+  return {.drive_frequency = frequency,
+          .damping = sizes(settings, kLinearDrag).greatest,
+          .drag = sizes(settings, kQuadraticDrag).greatest};
+}
+
+Forces::Sizes Forces::sizes(const Case& settings, Kind kind, std::string_view scalar) {
+  Sizes all;
+  for (const MappedForce& force : of(settings))
+    for (const auto& [name, map] : force.maps) {
+      if (kind_of(name) != kind || (kind == kSource && force.scalar != scalar)) continue;
+      all.greatest += size_of(force.factor) * map.strongest();
+      all.mean_size += size_of(force.factor) * map.mean_size();
+      all.first_mean += force.factor.at(0) * map.mean();
+    }
+  return all;
+}
+
+Forces::Forces(const Case& settings) : settings_(&settings) {
+  std::vector<Part> parts;
+  for (const MappedForce& force : of(settings)) {
+    const auto scalar = std::ranges::find(settings.scalars, force.scalar, &ScalarSettings::name) -
+                        settings.scalars.begin();
+    for (const auto& [name, map] : force.maps) {
+      const Kind kind = kind_of(name);
+      parts.push_back({MapLines(map), kind, kind + static_cast<int>(kind == kSource ? scalar : 0),
+                       &force.factor,
+                       strongest_by_plane(map, size_of(force.factor), settings.grid.ny())});
+    }
+  }
+  parts_ = std::move(parts);
+}
+
+PlaneRates Forces::rates(const Survey& plane) const {
+  const Horizontal wind = plane.stream - Horizontal{-settings_->flow.frame_velocity, 0};
+  PlaneRates rates;
+  for (const Part& part : parts_) {
+    if (part.kind == kLinearDrag) rates.damping += part.strongest[plane.j];
+    if (part.kind == kQuadraticDrag)
+      rates.drag += 2 * part.strongest[plane.j] * (wind.magnitude() + plane.gusts);
+  }
+  return rates;
+}
+
+}  // namespace millrace::inline cases::terms

@@ -1,0 +1,131 @@
+// A user's own forces, drags and sources, from maps that stand in the walls' frame.
+// docs/equations.md states them.
+#pragma once
+
+#include "case/map_keys.hpp"
+#include "case/terms/term.hpp"
+
+namespace millrace::inline cases::terms {
+
+// One table of [[forces]].
+struct MappedForce {
+  NamedMaps maps;       // some of kMapsOfForces
+  Polyline factor = 1;  // of them all, in time
+  std::string scalar;   // that which the source feeds; empty if there is none
+  bool operator==(const MappedForce&) const = default;
+};
+
+MILLRACE_HAS_JSON(MappedForce);
+
+class Forces {
+ public:
+  struct Settings {
+    std::vector<MappedForce> all;
+    bool operator==(const Settings&) const = default;
+  };
+
+  // In the order of kMapsOfForces.
+  enum Kind { kAlongX, kAlongY, kAlongZ, kSource, kLinearDrag, kQuadraticDrag };
+
+  // Of all the maps of one kind together, times their factors.
+  struct Sizes {
+    double greatest = 0;    // anywhere, at any time
+    double mean_size = 0;   // over the volume, at any time
+    double first_mean = 0;  // over the volume at time 0, with its sign
+  };
+
+  static constexpr Budget kBudget{"forces", 5};
+
+  static KeyTable keys();
+  static const std::vector<MappedForce>& of(const Case& settings) {
+    return settings.own.of<Settings>().all;
+  }
+  static bool acts(const Case& settings) { return !of(settings).empty(); }
+  static Traits traits(const Case& settings);
+  static Limits limits(const Case& settings);
+  // Sources count only if they feed the scalar of that name. It does not allocate.
+  static Sizes sizes(const Case& settings, Kind kind, std::string_view scalar = {});
+
+  // One map.
+  struct Plane : PlaneDefaults {
+    static constexpr bool kStandsInPlace = true;
+
+    double weight(int field) const {
+      if (field == kV && j == 0) return 0;
+      if (kind < kLinearDrag) return field == target ? factor : 0;
+      return field < kComponents ? -factor : 0;
+    }
+    template <class Cells>
+    MILLRACE_FORMULA auto at(const Cells& cells, int field) const {
+      using Value = typename Cells::Value;
+      const double place = travelled + (field == kU ? 0.5 : 1);
+      const auto ahead = static_cast<Index>(place);
+      const double part = place - static_cast<double>(ahead);
+      Value value = cells.between(*lines, j, 0, ahead - 1, part);
+      if (field == kV || field == kW) {
+        const Value behind =
+            cells.between(*lines, field == kV ? j - 1 : j, field == kW ? -1 : 0, ahead - 1, part);
+        value = multiply_add(field == kV ? share_below : 0.5, behind - value, value);
+      }
+      if (kind < kLinearDrag) return value;
+      const Horizontal stream = field == kV ? stream_on_face : stream_at_centre;
+      value = value * (cells.at(field) + stream.of(field));
+      if (kind == kLinearDrag) return value;
+      Value squared = 0;
+#pragma GCC unroll 3
+      for (int axis = 0; axis < kComponents; ++axis) {
+        const Value u = velocity_at(cells, share_below, field, axis) + stream.of(axis);
+        squared = multiply_add(u, u, squared);
+      }
+      return value * sqrt(squared);
+    }
+
+    const MapLines* lines = nullptr;
+    Kind kind = kAlongX;
+    int target = kU;  // the field of a force or a source
+    Index j = 0;
+    double factor = 0;
+    double travelled = 0;  // by the grid, in cells
+    double share_below = 0;
+    Horizontal stream_at_centre, stream_on_face;  // the mean flow, in the walls' frame
+  };
+
+  explicit Forces(const Case& settings);
+
+  void in_plane(const Where& where, const auto& keep) const {
+    const Horizontal walls{-settings_->flow.frame_velocity, 0};
+    for (const Part& part : parts_)
+      if (part.strongest[where.j] != 0)
+        keep(Plane{{},
+                   &part.lines,
+                   part.kind,
+                   part.target,
+                   where.j,
+                   part.factor->at(where.time),
+                   distance_travelled(*settings_, where.time) / where.grid.dx(),
+                   where.share_below(),
+                   where.mean_flow(kU) - walls,
+                   where.mean_flow(kV) - walls});
+  }
+  PlaneRates rates(const Survey& plane) const;
+
+ private:
+  struct Part {
+    MapLines lines;
+    Kind kind;
+    int target;
+    const Polyline* factor;
+    // For each plane, the greatest size that it takes from the map, times that of the factor.
+    Table<double> strongest;
+  };
+
+  const Case* settings_;
+  Table<Part> parts_;
+};
+
+// Of the maps that feed a scalar.
+inline Forces::Sizes mapped_sources(const Case& settings, const ScalarSettings& scalar) {
+  return Forces::sizes(settings, Forces::kSource, scalar.name);
+}
+
+}  // namespace millrace::inline cases::terms

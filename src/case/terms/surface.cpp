@@ -1,0 +1,154 @@
+#include "case/terms/surface.hpp"
+
+#include "case/map_keys.hpp"
+#include "case/terms/turbines.hpp"
+
+namespace millrace::inline cases::terms {
+namespace {
+
+constexpr double kFewestCellsInSpacing = 4;
+constexpr double kFewestCellsInSide = 2;  // of a cube, or of the gap between two
+constexpr double kMostMisfit = 0.02;      // of a spacing, over the whole box
+constexpr double kRounding = 1e-9;
+
+Relief read_map(const Section& section, const Grid& grid) {
+  for (const char* key : {"height", "spacing"})
+    if (const auto entry = section.find(key)) entry->reject("has an effect only with a shape");
+  const CellMap map = maps_of(section, kMapsOfSurface, grid).at("height");
+  const Entry path = section.require({{"path"}});
+  if (map.shape().y.size() != 1) path.reject("names a file whose height is not by z and x alone");
+  if (map.least() < 0)
+    path.reject(fmt::format(
+        "names a file whose height falls to {:.4g}. It counts from the lower wall, so is 0 or more",
+        map.least()));
+  return {.map = map, .crest = map.greatest()};
+}
+
+// Rounds it to fit the box.
+double read_spacing(const Entry& entry, char axis, double length, Index cells,
+                    const Relief& relief) {
+  const double given = entry.number(kNotNegative), cell = length / static_cast<double>(cells);
+  if (given == 0) return 0;
+  const double count = std::max(std::round(length / given), 1.0), spacing = length / count;
+  if (spacing / cell + kRounding < kFewestCellsInSpacing)
+    entry.reject(fmt::format("is not resolved: it spans {:.3g} cells in {}, and needs at least {}",
+                             given / cell, axis, kFewestCellsInSpacing));
+  if (std::abs(length / given - count) > kMostMisfit)
+    entry.reject(
+        fmt::format("goes {:.4g} times into the box along {}; the nearest that fits is {:.6g}",
+                    length / given, axis, spacing));
+  if (relief.shape == Relief::Shape::cubes &&
+      std::min(relief.crest, spacing - relief.crest) / cell + kRounding < kFewestCellsInSide)
+    entry.reject(fmt::format(
+        "makes cubes of {:.3g} cells in {}, with gaps of {:.3g}. Each needs at least {}",
+        relief.crest / cell, axis, (spacing - relief.crest) / cell, kFewestCellsInSide));
+  return spacing;
+}
+
+Relief read_shape(const Section& section, const Case& c) {
+  const Grid& grid = c.grid;
+  Relief relief{.shape = Relief::Shape(section.require({{"shape", "path"}, "\"sinusoid\""})
+                                           .choice({"sinusoid", "cubes", "riblets"})),
+                .crest = thickness(section.require({{"height"}, "0.1"}), c)};
+  const Entry spacing = section.require({{"spacing"}, "0.5"});
+  const bool is_ribbed = relief.shape == Relief::Shape::riblets;
+  const std::vector<Entry> both = spacing.is_list() && !is_ribbed
+                                      ? spacing.tuple(2, "[0.5, 0.25], in x and z")
+                                      : std::vector{spacing, spacing};
+  relief.spacing = {is_ribbed ? 0 : read_spacing(both[0], 'x', grid.lx, grid.nx, relief),
+                    read_spacing(both[1], 'z', grid.lz, grid.nz, relief)};
+  if (const Box period = relief.period(grid); period.size() > kMostMapValues)
+    spacing.reject(fmt::format(
+        "repeats on the grid only after {} by {} cells, and the limit is {} in all; make it a "
+        "whole number of cells, or a smaller one",
+        period.x.size(), period.z.size(), kMostMapValues));
+  return relief;
+}
+
+void require_fit(const Section& section, const Case& c) {
+  const Grid& grid = c.grid;
+  const Relief& relief = relief_of(c);
+  if (grid.y_faces.front() + relief.crest >= grid.y_faces[grid.ny() - 2])
+    section.reject(fmt::format(
+        "rises {:.4g} above the lower wall, which leaves under two cells of fluid; lower it",
+        relief.crest));
+  const auto refuse_if = [&](bool has, std::string_view what) {
+    if (has) section.reject(fmt::format("cannot go with {}", what));
+  };
+  refuse_if(!c.scalars.empty(), "[[scalars]], which have no condition on solid ground");
+  refuse_if(c.canopy.drag != 0, "[canopy]; give that drag under [[forces]]");
+  refuse_if(c.walls.bottom_velocity != InPlane{} || drives_of(c).walls[0] || c.walls.oscillation,
+            "a lower wall that moves");
+  for (Index number = 1; const Turbine& turbine : Turbines::of(c)) {
+    const auto [x, y, z] = turbine.position;
+    refuse_if(
+        y - turbine.diameter / 2 + kRounding < grid.y_faces.front() + relief.height_at(grid, x, z),
+        fmt::format("turbine {}, whose disc cuts the ground; raise it", number++));
+  }
+}
+
+void read_surface(const Section& section, Case& c) {
+  constexpr std::array kKeys{"path", "data", "shape", "height", "spacing"};
+  if (std::ranges::none_of(kKeys, [&](const char* key) { return section.find(key).has_value(); }))
+    return;
+  const bool is_mapped = section.find("path") || (section.find("data") && !section.find("shape"));
+  Relief relief = is_mapped ? read_map(section, c.grid) : read_shape(section, c);
+  relief.survey(c.grid);
+  c.own.edit<Relief>() = relief;
+  if (relief.exists()) require_fit(section, c);
+}
+
+}  // namespace
+
+// The keys make one setting between them, so `complete` reads them all.
+KeyTable Surface::keys() {
+  const Setting relief{"surface", [](const Case& c) { return Json(relief_of(c)); },
+                       [](Case& c, const Json& json) { json.get_to(c.own.edit<Relief>()); },
+                       kVersionOfThingsInFlow};
+  const auto later = [](const Entry& /*entry*/, Case& /*settings*/) {};
+  return {.name = "surface",
+          .rivals = {{"path", "shape"}},
+          .keys = {{"path", {relief}, later},
+                   {"shape", {relief}, later},
+                   {"height", {}, later},
+                   {"spacing", {}, later},
+                   {"data", {}, later}},
+          .complete = read_surface};
+}
+
+// A map that varies along both x and z may be oblique, and then turns the flow.
+Traits Surface::traits(const Case& settings) {
+  const std::optional<CellMap>& map = relief_of(settings).map;
+  const bool turns = map && map->period().x.size() > 1 && map->period().z.size() > 1;
+  return {
+      .no_cross_flow = !turns, .stress_along_x = !turns, .steady_mean = true, .pulls_wall = true};
+}
+
+void Surface::require_fit_to_flow(const Section& flow, const Case& settings) {
+  if (!acts(settings)) return;
+  if (const auto entry = flow.find("viscosity"); entry && settings.flow.viscosity == 0)
+    entry->reject("is 0, but the fluid sticks to a [surface]; change one of them");
+  if (const auto entry = flow.find("frame_velocity");
+      entry && settings.flow.frame_velocity != 0 && relief_of(settings).mean_slope != 0)
+    entry->reject("must be 0 or \"auto\", since the [surface] varies along x");
+}
+
+Surface::Plane Surface::plane_at(const Where& where) const {
+  const Grid& grid = where.grid;
+  const Index j = where.j;
+  const auto stream = [&](Index up) {
+    return Horizontal{where.mean(kU, up) + settings_->flow.frame_velocity, where.mean(kW, up)};
+  };
+  return {{},
+          ground_.get(),
+          j,
+          where.drive,
+          settings_->flow.viscosity,
+          where.share_below(),
+          {1 / grid.dx(), 1 / grid.dz()},
+          {1 / grid.dy(std::max<Index>(j - 1, 0)), 1 / grid.dy(j)},
+          {1 / grid.gap(j), 1 / grid.gap(j + 1)},
+          {stream(-1), stream(0), stream(1)}};
+}
+
+}  // namespace millrace::inline cases::terms

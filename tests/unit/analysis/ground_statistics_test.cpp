@@ -1,0 +1,64 @@
+#include "analysis/observed_run.hpp"
+#include "case/map_keys.hpp"
+
+namespace millrace {
+namespace {
+
+// Of a steady flow, in which all that the maps stir up counts as a fluctuation.
+Case steady(std::string_view tables) {
+  const std::vector<float> values{0.1F, 0.3F, 0.4F, 0.2F, 0, 0.1F, 0.2F, 0.1F};
+  const auto read = [&](const std::string&, std::span<const std::string_view> names) {
+    NamedMaps maps;
+    for (const std::string_view name : names)
+      maps[std::string(name)] = CellMap({{0, 1}, {0, 2}, {0, 4}}, values);
+    return maps;
+  };
+  const std::string text = fmt::format(R"(
+    grid = {{ size = [4, 1, 4], cells = [8, 12, 4], stretch = 1 }}
+    walls.top = "free-slip"
+    flow = {{ viscosity = 0.2, pressure_gradient = 1, frame_velocity = 0 }}
+    time = {{ steps = 1, dt = 0.04 }}
+    statistics.start_time = 36
+    {})",
+                                       tables);
+  return parse_case(with_maps(text, "steady.toml", read), "steady.toml");
+}
+
+Statistics statistics_of(const Case& settings) {
+  return last_save(settings, {.last_step = 1000, .scheme = Scheme::rk3_one_solve})
+      .statistics(settings);
+}
+
+void expect_closed(const Statistics& statistics, const std::string& budget, const char* term,
+                   double share = 1e-4) {
+  EXPECT_LT(largest(values(statistics, budget + "residual")),
+            share * largest(values(statistics, budget + term)))
+      << budget;
+}
+
+TEST(MappedForces, CloseTheBudgetsAndTheStressBalance) {
+  const Case settings =
+      steady("forces = [{ path = 'a' }]\nscalars = [{ name = 's', bottom_value = 0 }]");
+  const Statistics statistics = statistics_of(settings);
+  for (const char* budget :
+       {"budgets/k/", "budgets/uv/", "scalars/s/budgets/variance/", "scalars/s/budgets/flux_y/"})
+    expect_closed(statistics, budget, "forces");
+  EXPECT_LT(statistics.convergence().stress_balance_error.value(), 1e-5);
+}
+
+TEST(SolidGround, TakesTheDriveOfTheFluidAndHasAveragesOverThatAlone) {
+  const Case settings = steady("surface.path = 'a'");
+  const Statistics statistics = statistics_of(settings);
+  EXPECT_NEAR(values(statistics, "walls/stress_x")[0], 1 - 0.175, 1e-4);
+  // The seepage leaves errors in proportion to the step.
+  EXPECT_LT(statistics.convergence().stress_balance_error.value(), 5e-3);
+  expect_closed(statistics, "budgets/k/", "surface", 0.03);
+  const double share = values(statistics, "fluid/share")[3];
+  ASSERT_LT(share, 1);
+  EXPECT_DOUBLE_EQ(share * values(statistics, "fluid/u_mean")[3], values(statistics, "u_mean")[3]);
+  EXPECT_TRUE(std::isnan(values(statistics, "moments/pp")[3]));
+  EXPECT_TRUE(std::isnan(values(statistics, "walls/roughness_function")[0]));
+}
+
+}  // namespace
+}  // namespace millrace

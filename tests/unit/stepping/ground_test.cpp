@@ -1,0 +1,218 @@
+// Solid ground, and forces from maps.
+#include <gmock/gmock.h>
+
+#include "base/json.hpp"
+#include "case/case_file.hpp"
+#include "case/ground.hpp"
+#include "case/map_keys.hpp"
+#include "stepping/harness.hpp"
+
+namespace millrace {
+namespace {
+
+using testing::HasSubstr;
+
+// Of value(k, i).
+CellMap map_of(Index nz, Index nx, const std::function<double(double, double)>& value) {
+  std::vector<float> values;
+  for (Index k = 0; k < nz; ++k)
+    for (Index i = 0; i < nx; ++i)
+      values.push_back(static_cast<float>(value(static_cast<double>(k), static_cast<double>(i))));
+  return {{{0, 1}, {0, nz}, {0, nx}}, values};
+}
+CellMap uniform(double value) {
+  return map_of(1, 1, [&](double, double) { return value; });
+}
+
+// Every file that the text names holds these maps.
+Case with_file(const std::string& text, const NamedMaps& maps = {}) {
+  return parse_case(with_maps("time.steps = 1\n" + text, "a.toml",
+                              [&](const std::string&, const auto&) { return maps; }),
+                    "a.toml");
+}
+
+Case over(std::string_view surface, std::string_view flow = "re_bulk = 300") {
+  return with_file(fmt::format(R"(
+    grid = {{ size = [3, 2, 2], cells = [24, 24, 16], stretch = 1.5 }}
+    flow = {{ {} }}
+    surface = {{ {} }})",
+                               flow, surface));
+}
+
+constexpr const char* kCubes = "shape = 'cubes', height = 0.375, spacing = 1";
+constexpr const char* kSinusoid = "shape = 'sinusoid', height = 0.3, spacing = [1.5, 2]";
+constexpr const char* kRiblets = "shape = 'riblets', height = 0.3, spacing = 1";
+
+double fastest_in_ground(const Case& settings, Outcome& outcome) {
+  const auto ground = ground_of(settings);
+  const View u = outcome.arrays["u"];
+  double fastest = 0;
+  for (Index j = 0; j < ground->planes; ++j)
+    for (Index k = 0; k < settings.grid.nz; ++k)
+      for (Index i = 0; i < settings.grid.nx; ++i)
+        if (*ground->components[kU].rates.from(j, k, i) == kRateInSolid)
+          fastest = std::max(fastest, std::abs(u(j, k, i) + settings.flow.frame_velocity));
+  return fastest;
+}
+
+TEST_P(EachMethod, AFloorBetweenFacesIsSecondOrder) {
+  for (const double height : {0.02, 0.3125, 0.33})
+    for (const int ny : {8, 16, 32}) {
+      const Case settings = with_file(fmt::format(R"(
+        grid = {{ size = [8, 2, 8], cells = [4, {}, 4] }}
+        flow = {{ viscosity = 1, pressure_gradient = 2 }}
+        surface = {{ shape = "sinusoid", height = {}, spacing = 0 }}
+        initial.kind = "laminar")",
+                                                  ny, height));
+      Outcome outcome = simulate_until(settings, GetParam(), 3);
+      const double floor = height - 1, dy = 2.0 / ny;
+      const auto exact = [&](double, double y, double) {
+        return std::max((y - floor) * (1 - y), 0.0);
+      };
+      EXPECT_LT(error_in(outcome, settings, "u", exact), 0.3 * dy * dy) << height << " " << ny;
+      EXPECT_NEAR(outcome.rows.back().wall_stress, 2 - height, 1e-3) << height << " " << ny;
+    }
+}
+
+TEST(Ground, RidgesThatCutTheCellsAtASlantAreSecondOrder) {
+  const auto bulk_on = [](int cells) {
+    const Case settings = with_file(fmt::format(R"(
+      grid = {{ size = [8, 1, 2], cells = [4, {0}, {0}] }}
+      walls.top = "free-slip"
+      flow = {{ viscosity = 1, pressure_gradient = 1 }}
+      surface = {{ shape = "sinusoid", height = 0.53, spacing = [0, 2] }}
+      initial.kind = "laminar")",
+                                                cells));
+    return simulate_until(settings, Scheme::rk3_one_solve, 2.5).rows.back().bulk_velocity;
+  };
+  const double fine = bulk_on(48);
+  EXPECT_GT((bulk_on(12) - fine) / (bulk_on(24) - fine), 4);  // 5 at second order, and 3 at first
+}
+
+TEST_P(EachMethod, TheGroundsDragAndWorkBalanceASteadyFlow) {
+  for (const char* surface : {kCubes, kSinusoid, kRiblets}) {
+    const Case settings = over(surface, "viscosity = 0.1, bulk_velocity = 1");
+    const Row last = simulate_until(settings, GetParam(), 4).rows.back();
+    double fluid = 0;
+    for (Index j = 0; const double share : ground_of(settings)->components[kU].volume_share)
+      fluid += share * settings.grid.dy(j++);
+    EXPECT_NEAR(2 * last.wall_stress / (last.pressure_gradient * fluid), 1, 1e-3) << surface;
+    EXPECT_LT(std::abs(last.energy_residual), 5e-3 * last.dissipation) << surface;
+  }
+}
+
+TEST(Ground, TheFlowThroughItFallsWithTheStep) {
+  const auto seepage = [](double dt) {
+    Case settings = over(kCubes);
+    settings.time.dt = dt;
+    Outcome outcome = simulate_until(settings, Scheme::rk3_one_solve, 3);
+    return fastest_in_ground(settings, outcome);
+  };
+  const double at_long_step = seepage(0.04);
+  EXPECT_LT(at_long_step, 0.02);
+  EXPECT_LT(seepage(0.01), 0.3 * at_long_step);
+}
+
+TEST_P(EachMethod, GroundAndMapsKeepTheirBitsAndSuitAnyLayout) {
+  const auto wavy = [](double k, double i) { return 0.2 + 0.1 * std::sin(k + i * i); };
+  const Case mapped = with_file(R"(
+    grid = { size = [3, 2, 2], cells = [24, 24, 16], stretch = 1.5 }
+    flow.re_bulk = 300
+    scalars = [{ name = "smoke" }]
+    forces = [{ path = "a", factor = [[0, 0], [1, 1]] }])",
+                                {{"force_y", map_of(8, 12, wavy)},
+                                 {"quadratic_drag", map_of(1, 8, wavy)},
+                                 {"source", map_of(16, 24, wavy)}});
+  for (const Case& settings : {over(kCubes), over(kRiblets), mapped}) {
+    Plan plan{.scheme = GetParam(), .steps = 20, .in_x = 3, .in_z = 2};
+    const Outcome whole = simulate(settings, plan);
+    EXPECT_LT(
+        distance(whole.arrays, simulate(settings, {.scheme = GetParam(), .steps = 20}).arrays),
+        GetParam().either(1e-11, 1e-4));
+    plan.steps = 10;
+    plan.threads = 2;
+    plan.settle_every = 1;
+    Outcome half = simulate(settings, plan);
+    EXPECT_EQ(half.rows[5].wall_stress, whole.rows[5].wall_stress);
+    plan.saved = &half;
+    EXPECT_EQ(distance(simulate(settings, plan).arrays, whole.arrays), 0);
+  }
+}
+
+// Far from the walls, a uniform force meets only the drags.
+TEST_P(EachMethod, AMapsForceBalancesItsDrags) {
+  const Case settings = with_file(
+      R"(
+    grid = { size = [8, 2, 8], cells = [4, 8, 4] }
+    flow.viscosity = 1e-7
+    initial.kind = "rest"
+    forces = [{ path = "a", factor = 2 }])",
+      {{"force_x", uniform(3)}, {"linear_drag", uniform(0.5)}, {"quadratic_drag", uniform(0.5)}});
+  const Row last = simulate_until(settings, GetParam(), 4).rows.back();
+  EXPECT_NEAR(last.bulk_velocity, 2, 1e-5);
+  EXPECT_NEAR(last.energy_residual, 0, 1e-4);
+}
+
+// In a uniform stream of 1, the source cos x leaves sin x - sin(x - t).
+TEST_P(EachMethod, AMapStaysInPlaceAtSecondOrderWhileTheGridMoves) {
+  const auto error_on = [&](int nx) {
+    Case settings = with_file(fmt::format(R"(
+      grid = {{ size = [6.283185307179586, 2, 4], cells = [{}, 4, 4] }}
+      flow = {{ viscosity = 0, bulk_velocity = 1 }}
+      initial.kind = "rest"
+      scalars = [{{ name = "smoke" }}]
+      forces = [{{ path = "a" }}])",
+                                          nx),
+                              {{"source", map_of(1, nx, [&](double, double i) {
+                                  return std::cos(2 * M_PI * (i + 0.5) / nx);
+                                })}});
+    settings.time.dt = 2.0 / nx;
+    Outcome outcome = simulate(settings, {.scheme = GetParam(), .steps = nx});
+    return error_in(outcome, settings, "scalar_smoke",
+                    [](double x, double, double) { return std::sin(x) - std::sin(x - 2); });
+  };
+  EXPECT_LT(error_on(64), 3e-3);
+  EXPECT_NEAR(error_on(32) / error_on(64), 4, 0.4);
+}
+
+constexpr const char* kPlain =
+    "grid = { size = [3, 2, 2], cells = [600, 8, 400] }\nflow.re_bulk = 300\n";
+
+TEST(Maps, CountOnlyTheValuesThatSaySomethingAndAreStoredWithTheCase) {
+  const CellMap spot =
+      map_of(400, 600, [](double k, double i) { return k == 7 && i > 590 ? i : 0; });
+  const CellMap stripes = map_of(400, 600, [](double, double i) { return i; });
+  EXPECT_EQ(spot.window().size(), 9);
+  EXPECT_EQ(spot.at(3, 407, -1), 599);
+  const Case settings = with_file(std::string(kPlain) + "forces = [{ path = 'a' }]",
+                                  {{"force_x", spot}, {"force_z", stripes}});
+  for (const Case& each : {settings, over(kCubes)}) EXPECT_TRUE(Json(each).get<Case>() == each);
+}
+
+TEST(Maps, AreRefusedWithTheCause) {
+  const auto expect_refusal = [](const std::string& keys, const NamedMaps& maps,
+                                 const char* cause) {
+    EXPECT_THAT([&] { with_file(kPlain + keys, maps); },
+                testing::ThrowsMessage<BadInput>(HasSubstr(cause)));
+  };
+  const auto rough = [](double k, double i) { return 1e-4 * (1 + k + i); };
+  const std::string surface = "surface.path = 'a'\n", forces = "forces = [{ path = 'a' }]";
+  const NamedMaps tile{{"height", map_of(40, 60, rough)}};
+  expect_refusal(surface, {{"height", map_of(60, 40, rough)}}, "has the shape 60 by 40");
+  expect_refusal(surface, {{"height", map_of(400, 600, rough)}}, "may have 65536");
+  expect_refusal(surface, {{"height", uniform(-0.9)}}, "counts from the lower wall");
+  expect_refusal(surface, {{"height", uniform(1.9)}}, "under two cells");
+  expect_refusal(surface, {}, "no dataset height");
+  expect_refusal(surface + "flow.frame_velocity = 0.5", tile, "varies along x");
+  expect_refusal(surface + "scalars = [{ name = 'heat' }]", tile, "cannot go with");
+  expect_refusal("surface = { shape = 'cubes', height = 0.1, spacing = 0.7 }", {}, "is 0.75");
+  expect_refusal("surface = { shape = 'riblets', height = 0.1, spacing = 0.01 }", {},
+                 "not resolved");
+  expect_refusal(forces, {{"linear_drag", uniform(-1)}}, "0 or more");
+  expect_refusal(forces, {{"source", uniform(1)}}, "no [[scalars]]");
+  EXPECT_THAT([&] { parse_case(kPlain + surface, "a.toml"); },
+              testing::ThrowsMessage<BadInput>(HasSubstr("data is not in the case")));
+}
+
+}  // namespace
+}  // namespace millrace
