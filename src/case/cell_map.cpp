@@ -38,7 +38,8 @@ void widen(Range& range, Index cell) {
 
 }  // namespace
 
-CellMap::CellMap(const Box& shape, std::span<const float> values) : shape_(shape) {
+CellMap::CellMap(const Box& shape, std::span<const float> values)
+    : shape_(shape), period_(CellMap().period_) {
   const auto given = [&](Index j, Index k, Index i) { return values[place_in(shape, j, k, i)]; };
   for_each_cell_of(shape, [&](Index j, Index k, Index i) {
     if (given(j, k, i) != given(0, k, i)) period_.y = shape.y;

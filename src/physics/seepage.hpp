@@ -1,4 +1,13 @@
-// The flow that the pressure drives through solid ground.
+// The flow that the pressure drives through solid ground, without which the step is not stable.
+// journal/solid-ground.md has the analysis.
+//
+// In the stage before a projection, the ground's velocity is not 0 but -seepage_time grad(q), with
+//
+//   q = kSeepageOfChange (guess - p) + kSeepageOfPressure guess.
+//
+// A projection lets a little flow into the ground, which the next step takes out again. With an
+// extrapolated guess that exchange would grow, and the first term damps it. The second keeps the
+// pressure in the ground from drifting, and acts only on solid points.
 #pragma once
 
 #include "physics/band.hpp"
@@ -6,16 +15,17 @@
 
 namespace millrace::inline physics {
 
-// In the stage before a projection, a solid point of plane j gets the velocity -grad p times this
-// time. The projection then corrects the pressure in the ground, which would otherwise drift
-// without bound. It is less in the band, whose viscous term magnifies that correction.
+inline constexpr double kSeepageOfChange = 0.9;
+inline constexpr double kSeepageOfPressure = 0.02;
+
+// It is less for v in the band, whose viscous term magnifies a correction that varies in y.
 inline double seepage_time(const Band& band, const Stage& stage, double dt, int component,
                            Index j) {
-  constexpr double kShareOfStage = 0.15, kMostCorrection = 0.5;
+  constexpr double kMostMagnified = 1.5;
   const Links link = band.pressure_links(j);
   const double magnified = 1 + 2 * stage.viscous.next * dt * (link.below + link.above);
-  return stage.rate * dt * std::min(kShareOfStage, kMostCorrection / magnified) *
-         (component == kV ? 1 : band.weight()[j]);
+  return stage.rate * dt *
+         (component == kV ? std::min(kMostMagnified / magnified, 1.0) : band.weight()[j]);
 }
 
 }  // namespace millrace::inline physics

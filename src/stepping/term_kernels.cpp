@@ -1,5 +1,7 @@
 #include "stepping/term_kernels.hpp"
 
+#include "physics/seepage.hpp"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "stepping/term_kernels.cpp"
 #include <hwy/foreach_target.h>
@@ -119,10 +121,6 @@ HWY_FLATTEN void hold_to_ground(const Holding& given, const TermSheets<Real>& of
   for_each_vector<Real>(patch, [&](Index row, Index i) HWY_ATTR {
     const TermCells<Real> cells(sheets, row, i);
     const Cells<Real> pressures{sheets.pressures, row, i};
-    const auto guess = [&](Shift shift) HWY_ATTR {
-      return multiply_add(all(holding.guess.newer), pressures.at(0, shift),
-                          all(holding.guess.older) * pressures.at(1, shift));
-    };
     Triple<Real> rates;
 #pragma GCC unroll 3
     for (int c = 0; c < kComponents; ++c)
@@ -130,9 +128,16 @@ HWY_FLATTEN void hold_to_ground(const Holding& given, const TermSheets<Real>& of
 #pragma GCC unroll 3
     for (int c = 0; c < kComponents; ++c) {
       Vector<Real> wanted = all(-holding.mean.of(c));  // of the fluctuation
-      if (seeps)
-        wanted += hn::IfThenElseZero(rates[c] == all(kRateInSolid),
-                                     all(holding.seepage[c]) * (guess(-along(c)) - guess({})));
+      if (seeps) {
+        const auto fall = [&](int slot) HWY_ATTR {
+          return pressures.at(slot, -along(c)) - pressures.at(slot);
+        };
+        const Vector<Real> change = all(holding.guess.older) * (fall(1) - fall(0));
+        const Vector<Real> if_solid =
+            hn::IfThenElseZero(rates[c] == all(kRateInSolid), fall(0) + change);
+        wanted += all(holding.seepage[c]) *
+                  multiply_add(all(kSeepageOfChange), change, all(kSeepageOfPressure) * if_solid);
+      }
       const Index at = c * kSlotValues<Real> + patch.place(row, i);
       const Vector<Real> diagonal = all(holding.step) * rates[c];
       store(diagonal, own + at);

@@ -72,22 +72,29 @@ Equation stage_equation(const WholeGrid& op, const Band& band, const StageInput&
   return e;
 }
 
+// The pressures of physics/seepage.hpp.
+struct Seeping {
+  const WholeField &guess, &last;
+};
+
 // Adds the ground's implicit term. `p` is given in the stage before the projection.
 void hold_to_ground(const WholeGrid& op, const Band& band, const StageInput& input,
-                    const WholeField* p, int c, Cell cell, Equation& e) {
+                    const Seeping* p, int c, Cell cell, Equation& e) {
   const auto ground = ground_of(op.settings);
   if (!ground) return;
   const double rate = *ground->components.at(c).rates.from(cell[kV], cell[kW], cell[kU]);
   double wanted = c == kU ? -op.settings.flow.frame_velocity : 0;
-  if (p != nullptr && rate == kRateInSolid)
-    wanted -= seepage_time(band, input.stage, input.h, c, cell[kV]) * op.grad(*p, c, cell);
+  if (p != nullptr)
+    wanted -= seepage_time(band, input.stage, input.h, c, cell[kV]) *
+              (kSeepageOfChange * (op.grad(p->guess, c, cell) - op.grad(p->last, c, cell)) +
+               (rate == kRateInSolid ? kSeepageOfPressure * op.grad(p->guess, c, cell) : 0));
   e.own += input.h * input.stage.rate * rate;
   e.r += input.h * input.stage.rate * rate * (wanted - op.at(input.now, c, cell));
 }
 
 // `more` gives the terms that rate_of_change leaves out, and `p` is as in hold_to_ground.
 Level after_stage(const WholeGrid& op, std::span<const Band> bands, const StageInput& input,
-                  const std::function<double(int, Cell)>& more, const WholeField* p = nullptr) {
+                  const std::function<double(int, Cell)>& more, const Seeping* p = nullptr) {
   Level next{{}, input.end_time};
   for (int c = 0; c < std::ssize(bands); ++c) {
     const WholeField change = op.solve_lines([&](Cell cell) {
@@ -239,6 +246,7 @@ void reference_step(const Case& settings, const Band& band, double h, double lon
       return pressure_at(stage.node * h, cell) + curved[n] * op.at(curve, cell) +
              stage.relaxation / h * op.at(phi, cell);
     });
+    const Seeping seeping{p, flow.p};
     const WholeField hydrostatic = column.field(
         [&](Cell cell) { return cell[kV] > 0 ? rate_of_change(column, alone, kV, cell) : 0; });
     const auto uniform = [&](int c, Cell cell) {
@@ -266,7 +274,7 @@ void reference_step(const Case& settings, const Band& band, double h, double lon
                                           (op.div(now, cell) + op.div(now, moved(cell, c, -1))) / 2;
                                 return rate;
                               },
-                              n + 1 == stages.size() ? &p : nullptr));
+                              n + 1 == stages.size() ? &seeping : nullptr));
     older_alone = std::exchange(
         alone, after_stage(column, bands, {stage, h, older_alone, alone, end_time}, uniform));
   }

@@ -77,16 +77,16 @@ TEST_P(EachMethod, AFloorBetweenFacesIsSecondOrder) {
 TEST(Ground, RidgesThatCutTheCellsAtASlantAreSecondOrder) {
   const auto bulk_on = [](int cells) {
     const Case settings = with_file(fmt::format(R"(
-      grid = {{ size = [8, 1, 2], cells = [4, {0}, {0}] }}
+      grid = {{ size = [8, 1, 4], cells = [4, {0}, {0}] }}
       walls.top = "free-slip"
       flow = {{ viscosity = 1, pressure_gradient = 1 }}
-      surface = {{ shape = "sinusoid", height = 0.53, spacing = [0, 2] }}
+      surface = {{ shape = "sinusoid", height = 0.53, spacing = [0, 4] }}
       initial.kind = "laminar")",
                                                 cells));
     return simulate_until(settings, Scheme::rk3_one_solve, 2.5).rows.back().bulk_velocity;
   };
-  const double fine = bulk_on(48);
-  EXPECT_GT((bulk_on(12) - fine) / (bulk_on(24) - fine), 4);  // 5 at second order, and 3 at first
+  const double fine = bulk_on(64);
+  EXPECT_GT((bulk_on(16) - fine) / (bulk_on(32) - fine), 4);  // 5 at second order, and 3 at first
 }
 
 TEST_P(EachMethod, TheGroundsDragAndWorkBalanceASteadyFlow) {
@@ -111,6 +111,28 @@ TEST(Ground, TheFlowThroughItFallsWithTheStep) {
   const double at_long_step = seepage(0.04);
   EXPECT_LT(at_long_step, 0.02);
   EXPECT_LT(seepage(0.01), 0.3 * at_long_step);
+}
+
+// Corners, slots and thin plates have the modes that the seepage must damp.
+TEST_P(EachMethod, AFlowOverJaggedGroundSettlesOnAnyCells) {
+  const auto jagged = [](double k, double i) {
+    return std::sin(3 * k * k + 7 * i * i + k * i) > 0 ? 0.5 : 0.0;
+  };
+  for (const auto& [length, viscosity, stretch] :
+       {std::tuple{1.0, 0.01, 0.0}, {4.0, 0.03, 3.0}, {16.0, 0.1, 1.0}, {16.0, 1.0, 0.0}}) {
+    const Case settings = with_file(fmt::format(R"(
+      grid = {{ size = [{0}, 1, {0}], cells = [8, 24, 8], stretch = {2} }}
+      walls.top = "free-slip"
+      flow = {{ viscosity = {1}, bulk_velocity = 0.2 }}
+      initial.kind = "laminar"
+      surface.path = "a")",
+                                                length, viscosity, stretch),
+                                    {{"height", map_of(8, 8, jagged)}});
+    const std::vector<Row> rows = simulate(settings, {.scheme = GetParam(), .steps = 800}).rows;
+    EXPECT_NEAR(rows[795].wall_stress / rows.back().wall_stress, 1, 1e-3) << viscosity;
+    EXPECT_GT(rows.back().dt, 0.5 * rows[100].dt) << viscosity;
+    EXPECT_LT(std::abs(rows.back().energy_residual), 0.02 * rows.back().dissipation) << viscosity;
+  }
 }
 
 TEST_P(EachMethod, GroundAndMapsKeepTheirBitsAndSuitAnyLayout) {

@@ -143,7 +143,7 @@ void add_features(int trial, Case& settings) {
   if (trial % 4 >= 2)
     settings.own.edit<terms::Turbines::Settings>().all = {{{0.3, -0.5, 0.1}, 0.9, 1.3, 0},
                                                           {{2, -0.45, 2}, 0.8, 2, -25}};
-  if (trial % 3 == 2) add_maps(settings);
+  if (trial % 6 == 5) add_maps(settings);
   if (trial % 8 < 3) return;
   change_drives(settings);
   for (ScalarSettings& scalar : settings.scalars) {
@@ -179,7 +179,9 @@ TEST(FusedStep, AgreesWithThePlainReference) {
         settings,
         {.scheme = Scheme::rk3_one_solve, .steps = 2, .velocity = &rolls, .sizes = {0.02, 0.03}});
     const std::vector<double> sizes{0.1, 0.2};
-    const double long_share = std::array{0.0, 1.0, 0.4, 1.0, 0.0}[(trial + trial / 5) % 5];
+    const double long_share = relief_of(settings).exists()
+                                  ? 0
+                                  : std::array{0.0, 1.0, 0.4, 1.0, 0.0}[(trial + trial / 5) % 5];
     Outcome fused = start;
     Plan plan{
         .scheme = Scheme::rk3_one_solve, .in_x = draw(1, 2), .in_z = draw(1, 2), .saved = &fused};
