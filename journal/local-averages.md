@@ -78,7 +78,7 @@ values that lay within two errors of the seeds' mean, allowing for each one's ow
 | By 8 phases, in the 12 seeds of pulsating-verdicts.md | 0.97 | 0.96 | 0.90 | 0.96 | 0.98 |
 
 The spread of the turbine's mean power was 1.01 times its error. That of `w_mean` was up to 1.7 times. The likely cause is that nothing
-but friction holds the bulk along z, which then remembers for about 12 turnovers. That has not been mended.
+but friction holds the bulk along z, which then remembers for about 12 turnovers. That is [mended](bugs/error-of-the-mean-along-z.md).
 
 ## Not done
 

@@ -31,5 +31,4 @@ The means differ by 0.39%. The laminar response over that last part of a period 
 
 ## Not done
 
-The profiles, `walls/` and the stress balance keep the part of a period, and so do the errors of the first two. So the balance can
-still hold up the verdict on a very strong pulsation.
+The profiles [now take the same fit](bugs/profiles-of-a-pulsation.md). Spectrograms and densities do not.

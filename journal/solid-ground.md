@@ -1,0 +1,63 @@
+# Solid ground
+
+## The problem
+
+Resolved roughness needs no slip on a surface that cuts the cells. A canopy is no stand-in: with a drag of 10,000 it shortened the step
+eightfold, and it is first order. The ground must also live with one projection a step, whose pressure is extrapolated.
+
+## The surface
+
+A point beside the surface gets the damping nu (1 / delta - 1 / distance) / width from each side that is cut, where delta is its true
+distance from the surface. That is a ghost value on a straight line through 0, so it is second order and changes only the diagonal. A
+solid point has a huge rate. Both go into the implicit solve along y, which already had vectors with pivots of their own.
+
+Dividing by 1 + dt rate before or after that solve would have left the kernel alone. In the band it has the wrong steady state, so it was not built.
+
+A laminar channel over a floor at 0.3 missed its bulk velocity by 2.3e-3, 9.7e-4 and 1.4e-4 on 16, 32 and 64 cells. The factor depends on
+where the floor cuts its cell, so the test bounds the error by 0.3 dy².
+
+## The pressure in the ground
+
+**First guess: only the drift matters.** A solid point ignores the pressure, so nothing corrects it there, and extrapolation sums any error
+twice. So I let the ground seep, by -0.11 dt grad p. A turbulent channel over a sinusoid ran 48 turnovers with that. Cubes blew up after 212
+steps. It is the commit "Lay solid ground and a user's own forces in the flow".
+
+The cause is the flow that a projection lets into the ground. The next step takes it out, and that makes divergence again. Take a mode of
+the pressure that has the share m of its gradient's energy in the fluid. Without seepage it grows by z in a step, where
+
+```text
+m z³ + (1 - m) (z - 1)³ = 0.
+```
+
+That is stable only for m above 1/2. A smooth surface has m near 1/2, but a corner or a slot has less.
+
+| Cure | By that analysis | Outcome |
+| --- | --- | --- |
+| More seepage of p | It needs over 0.2 dt | With a margin, about 2% of the flow's speed through a cube of ten cells. Not built |
+| No extrapolation | Stable for every m | It costs an order in time in the whole box. Not built |
+| Seepage of b times p's *change* in a step | The last factor becomes (z - 1)² (z - 1 + b), which needs b over 1/2 | Chosen, with b = 0.8 |
+
+That term has no mean, and is second order. The seepage of p itself could then fall to 0.015 dt. In the band, the pressure's viscous
+term magnifies the correction, so v's seepage is cut there. Ground of random columns settles on four kinds of cells, in both schemes.
+
+A start is stopped in the ground and projected, 30 times over. Otherwise its first pressure would hold that impulse.
+
+## The drag
+
+The rate times the velocity is no measure in a solid point, where it is a huge number times rounding. The stage's own force would be
+exact, but a row must have the same bits when it is measured without a stage, as it is before a save. So the force is a formula of the
+state: a solid point takes the momentum that flows to it, and the pressure's. As a `Term`, it then gave the work, the stress and the budgets.
+
+Counting whole cells would make a flat floor's drag first order. Each column's lowest point therefore also stands for the fluid between its
+cell and the surface. The floor's stress was then right to 1e-9. In a steady flow over cubes the drag is within 0.1% of the drive.
+
+## The cost
+
+With ground in 18 of 56 planes of 144 x 48 cells, in mixed precision, profiles of 300 steps had 1.33 times the samples of a smooth grid
+at rest, the start included. The median step was 1.24 times as long. Holding, the solve and the drag took a third of that each. The machine was busy.
+
+## Not done
+
+- Scalars. A value on the surface would take the same rates, but a flux needs the cut faces' areas.
+- A finer surface than the points can see, such as a riblet's tip between two of them, is ignored.
+- Spectra of p, local averages of p and the lower wall's shear densities include the ground.
