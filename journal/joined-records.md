@@ -34,6 +34,22 @@ Three rules keep it out of everything else's way:
 
 A worker reads the parts twice and compares checksums, since the parts are then deleted.
 
+## A month of saves
+
+A month is about 3,000 saves. Each trial ran once, on a loaded machine.
+
+| Saves | 100 | 1,000 | 3,000 |
+| --- | --- | --- | --- |
+| Six real workers, a probe and a plane: datasets of records | 19 | 15 | 18 |
+| Files on the workers | 495 | 367 | 422 |
+| The leader's resident heap, in MB | 5.3 | 7.9 | 10.5 |
+| In another run, seconds from the leader's kill to an answer, three times each | 1.5 to 2.9 | 1.5 to 2.4 | 1.5 to 1.9 |
+| The simulation, 64 ranks that all record: files | 4,988 | 4,925 | 5,078 |
+| A new leader's heap, in MB | 0.81 | 0.80 | 0.83 |
+| Processor time to load it, in ms | 33 | 44 | 56 |
+
+The real leader's 5 MB of growth was not traced. A new leader holds every dataset for a minute, so three changes in a row raised the datasets to 65 for that long.
+
 ## A pause in the joins
 
 A model once saw no join for 5,000 steps after a worker's kill, on an overloaded machine. Four more kills gave pauses of 6 to 7 s, so it was not
