@@ -28,10 +28,8 @@ Bytes sealed(Json message) {
   return Json::to_cbor(message);
 }
 
-// Earlier releases send no checksum, and pass over ours.
 Json unsealed(ByteView frame) {
   Json message = parse_cbor(frame);
-  if (!message.contains(kSum)) return message;
   const Json sum = message[kSum];
   message.erase(kSum);
   if (sum == checksum(Json::to_cbor(message))) return message;

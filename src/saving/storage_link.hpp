@@ -3,8 +3,7 @@
 //
 //   read      reply `ready`, then the chunks of the runs.
 //   store     reply `done` if a sound copy is there. Else `ready`; the caller sends every chunk;
-//             then `done` once they are durable. A keeper of an earlier release takes a fragment
-//             without its list of checksums.
+//             then `done` once they are durable.
 //   protect   reply `done` once the task has succeeded.
 //   deliver   reply at once: `ready` while it is under way, and then `done` with a digest.
 //

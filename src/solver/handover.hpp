@@ -16,11 +16,11 @@ struct HandoverNote {
   Bytes simulation;
   Bytes observers;
   Bytes records;
-  Index tags = 0;                    // that the mesh has given
-  double settling = 0;               // seconds since the last step
-  double unsaved = 0;                // seconds from the last save to that step
-  std::optional<SaveNotice> save;    // that the ranks go on with
-  std::optional<std::uint64_t> sum;  // of the bits of all the arrays; 0.3.0 gives none
+  Index tags = 0;                  // that the mesh has given
+  double settling = 0;             // seconds since the last step
+  double unsaved = 0;              // seconds from the last save to that step
+  std::optional<SaveNotice> save;  // that the ranks go on with
+  std::uint64_t sum = 0;           // of the bits of all the arrays
 };
 
 // The two solvers have one rank, so each knows the other by a rank that the layout lacks.

@@ -230,8 +230,7 @@ void Run::succeed(PeerLinks& links) {
   observers_.take_over(note.observers, note.records, arrays);
   simulation_.restore(note.simulation, arrays);
   // Either machine may be at fault, so neither is accused.
-  if (note.sum &&
-      *note.sum != bit_sum(simulation_.state().arrays) + bit_sum(observers_.carry().arrays))
+  if (note.sum != bit_sum(simulation_.state().arrays) + bit_sum(observers_.carry().arrays))
     fail("the state of rank {} changed while it was being handed over", team_.rank());
   links.dismiss(counterpart);
   passed_time_ = with_rounding(simulation_.flow().time);

@@ -40,8 +40,7 @@ class HeldJob : public JobResults {
   // Lets the datasets go. Throws if it is for a part, and the leader does not count that as done.
   void finish();
 
-  // Of the case. Empty if the leader is of an earlier release.
-  std::string edition() const { return held_.value("edition", ""); }
+  std::string edition() const { return held_.at("edition"); }  // of the case
 
   // These are for a pack. A job begins at its save, or else at its start field.
   std::optional<DatasetId> beginning() const;

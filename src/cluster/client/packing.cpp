@@ -118,12 +118,7 @@ void fetch_data(HeldJob& job, const PackIndex& index, const Path& path, const Fo
     thread_local Bytes values;
     values.resize(PackedParts::bytes(run.box, form.is_float));
     const PackedParts parts(values.data(), run.box, form.is_float);
-    const std::shared_ptr<ArraySource> arrays = datasets.open(run.dataset).arrays;
-    // An earlier release's coordinator knows only whole values.
-    if (form == ArrayForm{})
-      arrays->read(name, std::get<View>(parts.fluctuation));
-    else
-      arrays->read_split(name, parts.fluctuation, parts.profile);
+    datasets.open(run.dataset).arrays->read_split(name, parts.fluctuation, parts.profile);
     if (form.has_profile) partial.write_at(run.profile_offset, bytes_of(parts.profile));
     partial.write_at(run.offset, ByteView(values).subspan(parts.profile.size_bytes()));
   });

@@ -27,7 +27,7 @@ bool listens(const Address& address, const ClusterKey& key) {
   }
 }
 
-// One that does not answer, or is of an earlier release, is no witness.
+// One that does not answer is no witness.
 Addresses reached_by(HttpsClient& peer, const Addresses& addresses) {
   try {
     const HttpResponse response =

@@ -29,11 +29,6 @@ void watch_trial(Cluster& cluster, Job& job) {
     return entry.second.notice && entry.second.notice->required();
   });
   if (required == saves.end() || required->first >= job.log.end()) return;
-  if (required->second.notice->last) {
-    // A solver of an earlier release has found its statistics converged, and will go no further.
-    if (reached >= required->first) depart_from_log(cluster, job, reached + 1);
-    return;
-  }
   job.progress().abandoned = required->first;
   saves.erase(saves.begin(), std::next(required));
   cluster.touch(job.id);
