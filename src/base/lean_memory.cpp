@@ -7,6 +7,8 @@ namespace millrace::inline base {
 
 void return_freed_blocks() { ::mallopt(M_MMAP_THRESHOLD, 128 << 10); }
 
+void return_free_pages() { ::malloc_trim(0); }
+
 void reserve_little_address_space() { ::mallopt(M_ARENA_MAX, 1); }
 
 void run_in_small_pages(const std::function<void()>& work) {
@@ -17,7 +19,7 @@ void run_in_small_pages(const std::function<void()>& work) {
   } const setting;
   ::prctl(PR_SET_THP_DISABLE, 1L, 0L, 0L, 0L);
   work();
-  ::malloc_trim(0);
+  return_free_pages();
 }
 
 }  // namespace millrace::inline base

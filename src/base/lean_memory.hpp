@@ -9,6 +9,9 @@ namespace millrace::inline base {
 // keeps each thread's largest for good, and the peaks of saves, repairs and restores add up.
 void return_freed_blocks();
 
+// Gives back the pages inside the heap that hold nothing, which the C library would keep.
+void return_free_pages();
+
 // From now on, all threads allocate from one heap. Otherwise the C library reserves 64 MB of
 // addresses for each, which costs nothing unless the address space is limited.
 void reserve_little_address_space();

@@ -8,7 +8,8 @@
 namespace millrace::inline messages {
 namespace {
 
-constexpr Index kStagingBytes = 2048;
+// An idle link keeps two buffers of this size, and a coordinator has thousands of links.
+constexpr Index kStagingBytes = 256;
 // At a time. A session keeps buffers as large as the most that it was ever given.
 constexpr std::size_t kTlsPieceBytes = 4096;
 // How long a closed link may go on sending what was queued.
@@ -129,7 +130,6 @@ class SocketLink final : public Link,
   void read_with_tls() {
     decrypt();
     if (ended_) return;
-    arrived_.resize(kTlsPieceBytes);
     socket_.async_read_some(asio::buffer(arrived_),
                             [this, self = shared_from_this()](std::error_code error, Index count) {
                               if (!error) take_all_arrived(count, error);
@@ -142,11 +142,11 @@ class SocketLink final : public Link,
   // is far behind would seem neither busy nor in touch with anybody.
   void take_all_arrived(std::size_t count, std::error_code& error) {
     std::size_t left = count == arrived_.size() ? socket_.available(error) : 0;
-    for (; !error; left -= count) {
-      tls_->feed(ByteView(arrived_).first(count));
-      if (left == 0) return;
+    tls_->feed(ByteView(arrived_).first(count));
+    for (std::array<std::uint8_t, kTlsPieceBytes> piece; left > 0 && !error; left -= count) {
       decrypt();
-      count = socket_.read_some(asio::buffer(arrived_, left), error);
+      count = socket_.read_some(asio::buffer(piece, left), error);
+      tls_->feed(ByteView(piece).first(count));
     }
   }
 
@@ -226,7 +226,7 @@ class SocketLink final : public Link,
   FrameReader reader_{*this, kLargestFrame, kStagingBytes};
   Bytes incoming_;
   std::optional<TlsSession> tls_;
-  Bytes arrived_;  // these two are encrypted
+  std::array<std::uint8_t, kStagingBytes> arrived_{};  // these two are encrypted
   Bytes leaving_;
   std::vector<Outgoing> writing_;
   std::optional<Handlers> handlers_;

@@ -1,4 +1,5 @@
 #include "cluster/coordinator/coordinator.hpp"
+#include "base/lean_memory.hpp"
 #include "base/stop_signals.hpp"
 
 #include <fcntl.h>
@@ -79,6 +80,8 @@ void run_coordinator(const CoordinatorOptions& options) {
   WorkerLinks links(std::move(node_listener), site, election, peers);
   const Announcer announcer(site, election);
   const ErrandRunner errands(site, election);
+  // Thousands of handshakes, or one large manifest, leave hundreds of megabytes free.
+  const Background trimmer("returning memory", [] { return return_free_pages(), Seconds(10); });
   const Api api(site, election, peers, files);
   const HttpsServer server(
       std::move(api_listener), site.cluster,
