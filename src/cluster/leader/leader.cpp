@@ -42,6 +42,7 @@ constexpr double kLeastClockJumpSeconds = 0.5;
 constexpr double kRoundSeconds = 1;
 constexpr double kScheduleGapSeconds = 25e-6;  // for each worker and job
 constexpr double kSurveyGapSeconds = 50e-6;    // for each worker
+constexpr double kStorageGapSeconds = 125e-6;  // for each worker
 constexpr double kLedgerSeconds = 2;
 
 void take_report(Cluster& cluster, const Worker& worker, const AttemptReport& report) {
@@ -69,7 +70,7 @@ void take_report(Cluster& cluster, const Worker& worker, const AttemptReport& re
 void note_use(Cluster& cluster, Worker& worker) {
   const bool idle =
       !worker.claim && !worker.running && !worker.is_outdated() && !is_in_takeover(cluster, worker);
-  if (idle && !worker.idle) cluster.reschedule = true;
+  if (idle && !worker.idle) note_idle(cluster, worker);
   worker.idle = idle;
   if (worker.claim || is_in_takeover(cluster, worker)) worker.in_use_at = cluster.now;
 }
@@ -117,6 +118,7 @@ struct Leader::State {
   double charged_at = 0;
   double round_at = 0;
   double survey_at = 0;
+  double storage_at = 0;
   double schedule_at = 0;
   double ledger_at = 0;
 
@@ -137,6 +139,11 @@ struct Leader::State {
     survey_at = cluster.now + kSurveyGapSeconds * static_cast<double>(cluster.workers.size());
     for (const Worker* worker : find_silent_workers(cluster))
       lose_member(cluster, *worker, worker->note);
+    if (cluster.now >= storage_at) choose_storage();
+  }
+
+  void choose_storage() {
+    storage_at = cluster.now + kStorageGapSeconds * static_cast<double>(cluster.workers.size());
     update_storage(cluster);
   }
 
@@ -169,7 +176,7 @@ struct Leader::State {
     if (!cluster.reschedule || cluster.now < schedule_at) return;
     schedule_at = cluster.now + kScheduleGapSeconds * static_cast<double>(cluster.workers.size() +
                                                                           cluster.jobs.size());
-    update_storage(cluster);
+    choose_storage();
     schedule(cluster);
   }
 

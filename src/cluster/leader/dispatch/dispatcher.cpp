@@ -161,7 +161,18 @@ bool Dispatcher::publish() {
   return has_changed;
 }
 
-std::pair<Letter, const Page*> Dispatcher::letter_for(const Worker& worker) const {
+const std::optional<Address>& Dispatcher::relay_for(const NodeName& name, Contact& contact) const {
+  const Index changes = shape_.changes() + cluster_.health_changes;
+  if (std::exchange(contact.relay_as_of, changes) != changes) {
+    const NodeName* const above = shape_.relay_of(name);
+    const Worker* const relay = above != nullptr ? find(cluster_.workers, *above) : nullptr;
+    contact.relay = relay && relay->up() ? std::optional(relay->info().mesh) : std::nullopt;
+  }
+  return contact.relay;
+}
+
+std::pair<Letter, const Page*> Dispatcher::letter_for(const Worker& worker,
+                                                      Contact& contact) const {
   Letter letter = bare_letter(cluster_, worker);
   const Job* const served = job_served(cluster_, worker);
   const Publication* const publication = served ? find(publications_, served->id) : nullptr;
@@ -175,9 +186,8 @@ std::pair<Letter, const Page*> Dispatcher::letter_for(const Worker& worker) cons
   if (posted != nullptr && posted->has_first_rank) {
     if (const Progress& progress = served->durable->progress; progress.life.is_live())
       letter.directive = {progress.attempt, first_ranks_directive(cluster_, *served)};
-  } else if (const NodeName* const name = shape_.relay_of(worker.name())) {
-    if (const Worker* relay = find(cluster_.workers, *name); relay != nullptr && relay->up())
-      letter.relay = relay->info().mesh;
+  } else {
+    letter.relay = relay_for(worker.name(), contact);
   }
   return {std::move(letter), posted != nullptr ? &posted->page : &no_post()};
 }
@@ -187,8 +197,8 @@ void Dispatcher::write_to(const NodeName& name) {
   Feed* const feed = contact != nullptr ? find(feeds_, contact->route) : nullptr;
   const Worker* const worker = find(cluster_.workers, name);
   if (feed == nullptr || (worker == nullptr && !contact->recall)) return;
-  const auto [letter, post] =
-      contact->recall ? std::pair(Letter{*contact->recall}, &no_post()) : letter_for(*worker);
+  const auto [letter, post] = contact->recall ? std::pair(Letter{*contact->recall}, &no_post())
+                                              : letter_for(*worker, *contact);
   Bytes text = flatten(letter);
   Envelope envelope{name, contact->process, letter.job};
   if (contact->letter.take_if_lacking(checksum(text))) envelope.letter = std::move(text);

@@ -45,6 +45,8 @@ class Dispatcher {
     Holding letter;
     Holding post;
     std::optional<Errands> recall;
+    std::optional<Address> relay;
+    Index relay_as_of = -1;  // the changes of the tree and of the workers' health, together
   };
 
   Contact& note(const Report& report, const NodeName& route);
@@ -53,7 +55,8 @@ class Dispatcher {
   void summon_overdue_workers();
   void note_crowd();
   bool publish();
-  std::pair<Letter, const Page*> letter_for(const Worker& worker) const;
+  const std::optional<Address>& relay_for(const NodeName& name, Contact& contact) const;
+  std::pair<Letter, const Page*> letter_for(const Worker& worker, Contact& contact) const;
   void write_to(const NodeName& name);
 
   Cluster& cluster_;

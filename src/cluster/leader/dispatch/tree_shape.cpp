@@ -6,7 +6,7 @@ namespace millrace::leader {
 
 void TreeShape::add(const NodeName& worker) {
   if (places_.try_emplace(worker, std::ssize(workers_)).second)
-    workers_.push_back({++arrivals_, worker});
+    workers_.push_back({++changes_, worker});
 }
 
 std::span<const TreeShape::Entry> TreeShape::children_of(Index place) const {
@@ -27,6 +27,7 @@ std::optional<Index> TreeShape::better_place(Index place) const {
 std::vector<NodeName> TreeShape::remove(const NodeName& worker) {
   const auto entry = places_.extract(worker);
   if (entry.empty()) return {};
+  ++changes_;
   std::optional<Index> next = entry.mapped();
   std::swap(workers_[*next], workers_.back());
   workers_.pop_back();

@@ -16,6 +16,7 @@ class TreeShape {
   explicit TreeShape(Index branches) : branches_(branches) {}
 
   Index branches() const { return branches_; }
+  Index changes() const { return changes_; }
   void add(const NodeName& worker);
   // Returns the workers whose relays may have changed.
   std::vector<NodeName> remove(const NodeName& worker);
@@ -34,7 +35,7 @@ class TreeShape {
   std::optional<Index> better_place(Index place) const;
 
   Index branches_;
-  Index arrivals_ = 0;
+  Index changes_ = 0;  // each arrival has the next number, and so has each removal
   std::vector<Entry> workers_;
   std::unordered_map<NodeName, Index> places_;
 };

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/quantile.hpp"
+#include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/state/events.hpp"
 
 namespace millrace::leader {
@@ -162,8 +163,10 @@ void measure_speeds(Cluster& cluster, Job& job) {
         return status.phase == SolverPhase::stepping && status.busy_seconds_per_step > 0;
       }))
     return;
-  ++run.seconds_measured;
-  const std::vector<double> costs = costs_of(job);
+  // The ranks report only once in each period.
+  if (run.seconds_measured++ % static_cast<Index>(heartbeat_seconds(cluster)) == 0)
+    run.costs = costs_of(job);
+  const std::vector<double>& costs = run.costs;
   const double usual = median(costs);
   // The median step hides a machine that is held up in bursts.
   const double step = std::max(job.seconds_per_step, std::ranges::max(costs));

@@ -67,11 +67,12 @@ bool restart(Round& round, Job& job) {
   if (!job.life().has_workers() || !job.next.attempt) return false;
   const double waited = round.cluster.now - job.stopped_at;
   const Workers members = round.members_of(job);
-  if (waited < kRegroupSeconds && std::any_of(members.begin(), members.end(), [&](Worker* w) {
-        return (w->heard ? is_responsive(round.cluster, *w) : !w->record.down) && !w->idle &&
-               !w->claim;
-      }))
-    return true;
+  if (waited < kRegroupSeconds)
+    job.regrouping = std::ranges::count_if(members, [&](const Worker* member) {
+      return (member->heard ? is_responsive(round.cluster, *member) : !member->record.down) &&
+             !member->idle && !member->claim;
+    });
+  if (job.regrouping > 0) return true;
   // Resized beyond the workers that it had, it takes its turn for them.
   if (job.life().is_active() && !is_displaced(job) && has_rivals(round, job)) return false;
 

@@ -10,6 +10,7 @@ namespace millrace::leader {
 
 void schedule(Cluster& cluster) {
   cluster.reschedule = false;
+  for (auto& [id, job] : cluster.jobs) job.regrouping = 0;
   follow_predecessors(cluster);
   Round round(cluster);
   for (auto& [id, job] : cluster.jobs)
@@ -27,6 +28,12 @@ void schedule(Cluster& cluster) {
     if (job->run) refill_reserve(round, *job);
   serve_queue(round);
   improve_running_jobs(round);
+}
+
+void note_idle(Cluster& cluster, const Worker& worker) {
+  Job* const job =
+      worker.reserved_until > cluster.now ? find(cluster.jobs, worker.reserved_for) : nullptr;
+  if (job == nullptr || --job->regrouping <= 0) cluster.reschedule = true;
 }
 
 void retry_soon(Cluster& cluster) {

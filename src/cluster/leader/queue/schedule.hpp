@@ -12,4 +12,7 @@ void schedule(Cluster& cluster);
 // A machine's return may be what a job that keeps failing was waiting for.
 void retry_soon(Cluster& cluster);
 
+// Asks for a round, unless the worker is one of many for which its job is waiting.
+void note_idle(Cluster& cluster, const Worker& worker);
+
 }  // namespace millrace::leader

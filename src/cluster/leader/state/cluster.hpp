@@ -154,8 +154,9 @@ struct LiveAttempt {
 
   Index seconds_measured = 0;
   Index seconds_judged = 0;
-  double overhead = 0;                    // as Past has it
-  double saving_in_sight = 0;             // the share of the step that the best move would save
+  std::vector<double> costs;   // by rank, in busy seconds; valid once a second has been measured
+  double overhead = 0;         // as Past has it
+  double saving_in_sight = 0;  // the share of the step that the best move would save
   std::map<Rank, double> jammed_since;    // links that hold their messages up
   std::map<NodeName, double> slow_disks;  // by how many times
 };
@@ -217,9 +218,10 @@ struct Job {
   double stopped_at = kLongAgo;
   double last_row_at = kLongAgo;  // before that
   double retry_at = kLongAgo;
-  Index setbacks = 0;   // failed attempts since the last save
-  Index fruitless = 0;  // and since the last new row, lost machines aside
-  Index crashes = 0;    // how many of those were crashes of a solver
+  Index regrouping = 0;  // members that must still fall idle before it is worth trying to restart
+  Index setbacks = 0;    // failed attempts since the last save
+  Index fruitless = 0;   // and since the last new row, lost machines aside
+  Index crashes = 0;     // how many of those were crashes of a solver
   // In how many of its setbacks each machine may have been the one at fault.
   std::map<NodeName, Index> suspicions;
   double seconds_per_step = 0;
