@@ -142,6 +142,12 @@ void World::charge(Seat& seat, Traffic& traffic, const auto& message, Index repo
       40e-6 + 10e-6 * static_cast<double>(reports) + 25e-9 * static_cast<double>(bytes);
 }
 
+// Its rounds over all the workers, whatever they say.
+void World::charge_tick(Seat& seat) {
+  if (leaders_share)
+    seat.seconds_in_hand -= 2e-6 * tick_seconds * static_cast<double>(machines.all.size());
+}
+
 // As in a coordinator, one thread reads, and another decides and sends. They share the core.
 void World::serve(Seat& seat) {
   seat.seconds_in_hand =
@@ -149,7 +155,10 @@ void World::serve(Seat& seat) {
   const double for_sending = seat.outbox.empty() ? 0 : std::max(seat.seconds_in_hand / 2, 0.0);
   if (leaders_share)
     seat.leader->set_backlog(seat.inbox.empty() ? 0 : now - seat.inbox.begin()->first);
-  if (seat.outbox.empty()) seat.leader->on_tick(now);
+  if (seat.outbox.empty()) {
+    charge_tick(seat);
+    seat.leader->on_tick(now);
+  }
   for (auto sent = seat.inbox.begin();
        sent != seat.inbox.end() && sent->first <= now && seat.seconds_in_hand >= for_sending;) {
     const Summary& summary = sent->second;
@@ -186,6 +195,9 @@ void World::take_output(Seat& seat) {
   if (output.batch) {
     require(!seat.batch, "a second batch was sent before the first had committed");
     seat.batch = std::move(output.batch);
+    for (const auto& [name, bytes] : seat.batch->files)
+      if (leaders_share && bytes)
+        seat.seconds_in_hand -= 50e-9 * static_cast<double>(bytes->size());
     seat.applied = false;
     seat.apply_at = now + uniform(-1, 1) * longest_commit_seconds;
   }

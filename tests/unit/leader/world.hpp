@@ -108,6 +108,7 @@ class World {
   };
 
   void elect();
+  void charge_tick(Seat& seat);
   void serve(Seat& seat);
   void take_output(Seat& seat);
   void send_bulletins(Seat& seat);
