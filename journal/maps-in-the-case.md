@@ -35,6 +35,11 @@ two loads and a blend. Linear weights keep the map's sum the same wherever the g
 On 144 x 56 x 48 cells in mixed precision, a force in every cell took 1.47 and 1.63 times the plain processor time, and a quadratic
 drag in every cell 2.3 and 2.5 times. The machine was busy. Planes in which a map is 0 cost nothing.
 
+## A false alarm
+
+A force of 50 sin x, which the pressure balances, raised the alarm on the divergence in a still fluid, in mixed precision on four
+pencils. That limit took the pressure to be the size of the turbulent energy. It now allows for the maps' forces too.
+
 ## Not done
 
 - A factor has no sine of its own, and no column of the diagnostics gives each table's force.

@@ -55,6 +55,13 @@ cell and the surface. The floor's stress was then right to 1e-9. In a steady flo
 
 With ground in 18 of 56 planes of 144 x 48 cells, in mixed precision, profiles of 300 steps had 1.33 times the samples of a smooth grid
 at rest, the start included. The median step was 1.24 times as long. Holding, the solve and the drag took a third of that each. The machine was busy.
+After a division in each read of a map became two products, three pairs of runs gave 0.99, 1.25 and 1.32 in processor time for a step.
+
+## Turbulence
+
+docs/validation-flows.md has the sinusoid. With the first seepage, which was seven times as strong, two seeds of 40 turnovers gave
+3.43 ± 0.13 and 3.34 ± 0.16 at y+ = 54. Against the plain logarithmic law they gave only 2.9, since at Re_tau 180 the smooth twin
+is itself 0.49 above that. So `walls/roughness_function` has a term for low Reynolds numbers.
 
 ## Not done
 

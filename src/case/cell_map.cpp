@@ -11,6 +11,7 @@ namespace millrace::inline cases {
 namespace {
 
 constexpr Index kLongestAxis = 1 << 17;
+constexpr double kRoundingOfFloat = 1e-7;
 
 // In the order of memory.
 void for_each_cell_of(const Box& box, const auto& body) {
@@ -67,6 +68,7 @@ void CellMap::hold(std::vector<float> values) {
     mean_ += value / static_cast<double>(period_.size());
     mean_size_ += std::abs(value) / static_cast<double>(period_.size());
   }
+  if (std::abs(mean_) < kRoundingOfFloat * mean_size_) mean_ = 0;
   values_ = std::move(values);
 }
 

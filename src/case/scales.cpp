@@ -66,6 +66,15 @@ double mean_push(const Case& settings) {
   return mapped != 0 ? *settings.flow.pressure_gradient + mapped : *settings.flow.pressure_gradient;
 }
 
+// Whose square is their work over a half-height, or else the pressure that balances them.
+double speed_of_mapped_forces(const Case& settings) {
+  using terms::Forces;
+  double force = 0;
+  for (const Forces::Kind kind : {Forces::kAlongX, Forces::kAlongY, Forces::kAlongZ})
+    force += Forces::sizes(settings, kind).mean_size;
+  return std::sqrt(force);
+}
+
 // Whether the scalar may at some time put light fluid under heavy.
 bool may_overturn(const ScalarSettings& scalar) {
   const auto& [bottom, top] = scalar.values;
@@ -239,7 +248,8 @@ double stirring_speed(const Case& settings) {
 
 double usual_speed(const Case& settings) {
   const WallSettings& walls = settings.walls;
-  return std::max({std::abs(stirring_speed(settings)), drives_of(settings).greatest_speed,
+  return std::max({std::abs(stirring_speed(settings)), speed_of_mapped_forces(settings),
+                   drives_of(settings).greatest_speed,
                    std::abs(settings.flow.expected_bulk_velocity), norm(walls.bottom_velocity),
                    norm(walls.top_velocity),
                    std::abs(walls.oscillation.value_or(Oscillation{}).amplitude)});

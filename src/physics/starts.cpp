@@ -173,7 +173,7 @@ std::vector<InPlane> start_profile(const Case& settings) {
   const double top = grid.y_faces.back(), share = fluid_share(settings);
   const auto shape = [&](double y) {
     if (share < 1) y = std::max(top + (y - top) / share, -1.0);  // from the ground's mean height
-    return developed ? law_of_the_wall((1 - std::abs(y)) * flow.expected_friction_velocity /
+    return developed ? law_of_the_wall(share * (1 - std::abs(y)) * flow.expected_friction_velocity /
                                        flow.viscosity)
                      : parabola(y);
   };

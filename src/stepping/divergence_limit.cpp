@@ -22,6 +22,9 @@ DivergenceLimit::DivergenceLimit(const Case& settings)
   usual_rate_ = usual_speed(settings) / narrowest;
   shortest_ = std::min(narrowest, thinnest_cell(grid));
   aspect_ = std::max(grid.dx(), grid.dz()) / shortest_;
+  using terms::Forces;
+  for (const Forces::Kind kind : {Forces::kAlongX, Forces::kAlongY, Forces::kAlongZ})
+    forced_pressure_ += Forces::sizes(settings, kind).greatest * height_of(grid);
 }
 
 // The velocity is rounded, and so are the solution for its divergence and the pressure's ghosts.
@@ -29,7 +32,8 @@ DivergenceLimit::DivergenceLimit(const Case& settings)
 double DivergenceLimit::after(double dt, const Peaks& peaks, const Measures& measures) const {
   const double of_velocity = peaks.speed + measures.max_gradient + usual_rate_;
   const double of_solution = peaks.divergence * aspect_ * aspect_;
-  const double of_ghosts = dt * measures.turbulent_energy / (shortest_ * shortest_);
+  const double of_ghosts =
+      dt * (measures.turbulent_energy + forced_pressure_) / (shortest_ * shortest_);
   return rounding_ * (of_velocity + of_solution + of_ghosts) + kLeast;
 }
 

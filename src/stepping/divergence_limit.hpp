@@ -16,9 +16,10 @@ class DivergenceLimit {
 
  private:
   double rounding_;
-  double usual_rate_;  // at which the case's speed crosses a cell
-  double shortest_;    // side of any cell
-  double aspect_;      // the longest side in the plane over that
+  double usual_rate_;           // at which the case's speed crosses a cell
+  double shortest_;             // side of any cell
+  double aspect_;               // the longest side in the plane over that
+  double forced_pressure_ = 0;  // that may balance the maps of forces, however still the fluid is
 };
 
 }  // namespace millrace::inline stepping

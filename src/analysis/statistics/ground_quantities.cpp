@@ -10,6 +10,9 @@ namespace {
 
 // A smooth wall's logarithmic law has this intercept, with kKarmanOfSurfaceLayer.
 constexpr double kSmoothIntercept = 5.1;
+// At a low Re_tau the flow is faster than the law, by the square of this over Re_tau. That is
+// fitted to Moser, Kim and Mansour's channel at 180.
+constexpr double kReTauOfExcess = 120;
 // That law holds up to these shares of the fluid's half-height, and of a narrow box's width.
 constexpr double kLawInDepth = 0.3;
 constexpr double kLawInWidth = 0.4;
@@ -72,8 +75,10 @@ void add_roughness(const Averages& averages, const Case& settings,
   const auto add = [&](const std::string& name, Dimension dimension, double value) {
     quantities.push_back({"walls/" + name, dimension, {value, NAN}, {Abscissa::boundary_y}});
   };
+  const double excess =
+      kReTauOfExcess * settings.flow.viscosity / (friction * fluid_share(settings));
   add("roughness_function", {},
-      std::log(in_wall_units) / kKarmanOfSurfaceLayer + kSmoothIntercept - speed);
+      std::log(in_wall_units) / kKarmanOfSurfaceLayer + kSmoothIntercept + excess * excess - speed);
   add("roughness_length", {0, 1}, height * std::exp(-kKarmanOfSurfaceLayer * speed));
 }
 

@@ -60,5 +60,21 @@ TEST(SolidGround, TakesTheDriveOfTheFluidAndHasAveragesOverThatAlone) {
   EXPECT_TRUE(std::isnan(values(statistics, "walls/roughness_function")[0]));
 }
 
+// A turbulent start follows the law of the wall, from the ground's mean height.
+TEST(SolidGround, AFlatFloorHasTheRoughnessOfASmoothWall) {
+  const Case settings = parse_case(R"(
+    grid = { size = [2, 1, 1], cells = [8, 200, 8] }
+    walls.top = "free-slip"
+    flow = { viscosity = 0.002, pressure_gradient = 1.25 }
+    surface = { shape = "sinusoid", height = 0.201, spacing = 0 }
+    initial.kind = "synthetic"
+    time = { steps = 1, dt = 1e-5 }
+    statistics = { start_time = 0, every_steps = 1 })",
+                                   "floor.toml");
+  const Statistics statistics = last_save(settings, {.last_step = 2}).statistics(settings);
+  EXPECT_NEAR(values(statistics, "walls/roughness_function")[0], 0, 0.7);
+  EXPECT_NEAR(values(statistics, "walls/roughness_length")[0] / 0.002, 0.12, 0.03);
+}
+
 }  // namespace
 }  // namespace millrace

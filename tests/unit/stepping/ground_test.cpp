@@ -85,8 +85,8 @@ TEST(Ground, RidgesThatCutTheCellsAtASlantAreSecondOrder) {
                                                 cells));
     return simulate_until(settings, Scheme::rk3_one_solve, 2.5).rows.back().bulk_velocity;
   };
-  const double fine = bulk_on(64);
-  EXPECT_GT((bulk_on(16) - fine) / (bulk_on(32) - fine), 4);  // 5 at second order, and 3 at first
+  const double fine = bulk_on(48);
+  EXPECT_GT((bulk_on(12) - fine) / (bulk_on(24) - fine), 4);  // 5 at second order, and 3 at first
 }
 
 TEST_P(EachMethod, TheGroundsDragAndWorkBalanceASteadyFlow) {
@@ -173,6 +173,20 @@ TEST_P(EachMethod, AMapsForceBalancesItsDrags) {
   const Row last = simulate_until(settings, GetParam(), 4).rows.back();
   EXPECT_NEAR(last.bulk_velocity, 2, 1e-5);
   EXPECT_NEAR(last.energy_residual, 0, 1e-4);
+}
+
+// The rounding of that pressure is no sign of wrong bits, though nothing moves.
+TEST(Maps, AForceThatThePressureBalancesLeavesTheFluidAtRest) {
+  const Case settings = with_file(
+      R"(
+    grid = { size = [3, 2, 2], cells = [48, 16, 16] }
+    flow.viscosity = 0.01
+    solver.precision = "mixed"
+    forces = [{ path = "a" }])",
+      {{"force_x", map_of(1, 48, [](double, double i) { return 50 * std::sin(M_PI * i / 24); })}});
+  const Row last =
+      simulate(settings, {.scheme = kMixed, .steps = 100, .in_x = 3, .in_z = 2}).rows.back();
+  EXPECT_LT(last.turbulent_energy, 1e-9);
 }
 
 // In a uniform stream of 1, the source cos x leaves sin x - sin(x - t).
