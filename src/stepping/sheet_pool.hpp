@@ -72,16 +72,6 @@ class SheetQueue {
     std::fill_n(states_[held_.end].live.begin(), std::min(slots, pool_.slots()), true);
     return sheets_[held_.end] = pool_.take();
   }
-  // A free sheet is cold, and to write it would first read it from main memory. So the newest plane
-  // may take over the warm sheet of plane j, and *park* that plane's values in its own, past the
-  // cache. The first call swaps the sheets. The second moves what the kernel has not.
-  void begin_parking(Index j) { std::swap(sheets_[j + 1], sheets_[held_.end]); }
-  void finish_parking(Index j, Range moved) {
-    for (int slot = 0; slot < pool_.slots(); ++slot)
-      for (const Range rest : {Range{places_.begin, moved.begin}, Range{moved.end, places_.end}})
-        std::copy_n(sheets_[held_.end].slots[slot] + rest.begin, rest.size(),
-                    (*this)[j].slots[slot] + rest.begin);
-  }
   void release_below(Index j) {
     for (; held_.begin < std::min(j, held_.end); ++held_.begin) {
       thaw(held_.begin);

@@ -12,8 +12,6 @@ static_assert(std::ssize(kStages) == kMostStages);
 constexpr int kLevels = kMostStages + 1;
 // At worst the whole height is one system, and a stage holds its older, now, next and backs.
 constexpr Index kMostSheetsAPlane = 4;
-// A plane's elimination reads the one below it, so the one below that is the first to be parked.
-constexpr Index kParkedBelow = 2;
 
 }  // namespace
 
@@ -131,10 +129,6 @@ MomentumSheets<Real> TileSweep<Real>::begin_plane(int stage, Index j) {
   if (j == 0) next.add();  // for the lower wall's ghosts
   MomentumSheets<Real> sheets{
       .now = levels_[stage].sheets.around(j), .next = next.add(), .in_scratch = stage > 0};
-  if (parks(stage, j)) {
-    next.begin_parking(j - kParkedBelow);
-    sheets.parked = std::exchange(sheets.next, next[j]);
-  }
   const Index below = std::max<Index>(j - 1, 0);
   if (stage == 0) {
     const std::array pressures{fields_->p, fields_->p_before};
@@ -153,20 +147,6 @@ MomentumSheets<Real> TileSweep<Real>::begin_plane(int stage, Index j) {
   return sheets;
 }
 
-// Only what would leave the cache anyway is parked. The last stage has warm sheets to spare.
-template <class Real>
-bool TileSweep<Real>::parks(int stage, Index j) const {
-  constexpr Index kWarmVectors = 8192;  // in one slot of the planes that stay there
-  const Level& next = levels_[stage + 1];
-  if (stage + 1 >= stages() || !next.sheets.is_long() || next.finished > j - kParkedBelow ||
-      tile_.pitch != fields_->p.stride_z)
-    return false;
-  const Index top = j + kWarmVectors * kVectorValues<Real> / (own_.rows.end * own_.pitch);
-  for (Index face = j; face <= top; ++face)
-    if (face > ny_ || !tables_.band.joins(face)) return false;
-  return true;
-}
-
 // The explicit part of a stage in plane j.
 template <class Real>
 void TileSweep<Real>::advance(int stage, Index j, const MomentumSheets<Real>& sheets) {
@@ -178,7 +158,6 @@ void TileSweep<Real>::advance(int stage, Index j, const MomentumSheets<Real>& sh
                         : reads_last                            ? Summed::inputs_too
                                                                 : Summed::results_and_pressure;
   const MomentumBits<Real> bits = advance_momentum(sheets, weights.momentum[j], patch, summed);
-  if (!sheets.parked.empty()) next.finish_parking(j - kParkedBelow, bits.next.places);
   if (stage == 0 && stages() > 1) pressure_.freeze_if_long(bits.pressure);
   if (stage > 0) pressure_.set_live(j, stage - 1, false, bits.pressure);
   if (reads_last) {

@@ -61,7 +61,6 @@ class TileSweep {
   void relax(int stage, Index j);
   MomentumSheets<Real> begin_plane(int stage, Index j);
   void advance(int stage, Index j, const MomentumSheets<Real>& sheets);
-  bool parks(int stage, Index j) const;
   void add_terms(int stage, Index j, Patch patch);
   void keep_means(int stage, Index j);
   void measure(Index j);

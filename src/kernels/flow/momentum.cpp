@@ -105,7 +105,7 @@ HWY_INLINE void fetch_slots(const Real* first, int slots) {
 
 // Inlined into a loop over rows, it is a few percent slower.
 template <class Real, bool kInScratch, bool kHasOlder, bool kInBand,
-          Summed kSummed = Summed::nothing, bool kParks = false>
+          Summed kSummed = Summed::nothing>
 HWY_NOINLINE HWY_FLATTEN MomentumBits<Real> advance_row(const MomentumSheets<Real>& sheets,
                                                         const MomentumWeights& weights, Index row,
                                                         Range cells) {
@@ -118,7 +118,6 @@ HWY_NOINLINE HWY_FLATTEN MomentumBits<Real> advance_row(const MomentumSheets<Rea
   Stencil<Real> pressure_planes = sheets.pressure.from_row(row);
   pressure_planes.here.pitch = now_planes.here.pitch;  // already equal; one register is saved
   Real* const next = sheets.next.line(0, row);
-  Real* const parked = kParks ? sheets.parked.line(0, row) : nullptr;
   Real* const guessed = kHasOlder ? nullptr : sheets.guessed.line(0, row);
   const Index ahead = rows_ahead(sheets) * now_planes.here.pitch;
   constexpr bool kSums = kSummed != Summed::nothing;  // which is asked for where sheets wait
@@ -137,7 +136,7 @@ HWY_NOINLINE HWY_FLATTEN MomentumBits<Real> advance_row(const MomentumSheets<Rea
       fetch_slots(pressure_planes.here.slots[0] + i, 1);
     }
     if constexpr (kSums) fetch_slots(next + i, kComponents);
-    if constexpr (kSums && !kHasOlder && !kParks) fetch_slots(guessed + i, kMostStages - 1);
+    if constexpr (kSums && !kHasOlder) fetch_slots(guessed + i, kMostStages - 1);
     const auto q = [&](Shift shift) HWY_ATTR {
       if constexpr (kInScratch) return pressure.at(0, shift);
       return multiply_add(all(guesses[0].older / guesses[0].newer), pressure.at(1, shift),
@@ -177,16 +176,11 @@ HWY_NOINLINE HWY_FLATTEN MomentumBits<Real> advance_row(const MomentumSheets<Rea
       for (int later = 1; later < kMostStages; ++later) {
         const Vector<Real> guess = guess_of<Real>(guesses[later], newer, older_p, curvature);
         if constexpr (kSums) of_pressure.add(guess);
-        Real* const to = guessed + i + (later - 1) * kSlotValues<Real>;
-        kParks ? hn::Stream(guess, LanesOf<Real>(), to) : store(guess, to);
+        store(guess, guessed + i + (later - 1) * kSlotValues<Real>);
       }
     }
 #pragma GCC unroll 3
-    for (int c = 0; c < kComponents; ++c) {
-      const Index at = i + c * kSlotValues<Real>;
-      if constexpr (kParks) hn::Stream(load(next + at), LanesOf<Real>(), parked + at);
-      store(result[c], next + at);
-    }
+    for (int c = 0; c < kComponents; ++c) store(result[c], next + i + c * kSlotValues<Real>);
   }
   if constexpr (!kSums) return {};
   const Index first = row * sheets.next.pitch;
@@ -210,9 +204,6 @@ auto choose_row_in_scratch(Summed summed) {
 template <class Real>
 auto choose_row(const MomentumSheets<Real>& sheets, Summed summed) {
   using enum Summed;
-  if (!sheets.parked.empty())
-    return sheets.in_scratch ? advance_row<Real, true, true, true, results_and_pressure, true>
-                             : advance_row<Real, false, false, false, results_and_pressure, true>;
   if (sheets.older.here.empty())
     return summed == nothing ? advance_row<Real, false, false, false>
                              : advance_row<Real, false, false, false, results_and_pressure>;

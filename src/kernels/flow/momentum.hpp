@@ -71,10 +71,6 @@ struct MomentumSheets {
   std::array<PressureGuess, kMostStages> guesses{};  // for each stage, given only to the first
   CurvatureWeights curvature;                        // likewise given only to the first
   bool in_scratch = false;
-  // If given, what `next` held is first stored here, past the cache, as `guessed` then is. It needs
-  // the band, sheets of one pitch, and Summed::results_and_pressure, whose places are those that
-  // move.
-  Sheet<Real> parked;
 };
 
 // What advance_momentum is asked to sum. It may know less: it sums only where all sheets have
