@@ -13,22 +13,33 @@ namespace millrace::inline base::weighting::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-// The last vector ends where the sum does, and may overlap the one before.
-template <class Tag>
+// So many vectors at a time. The last of those runs ends where the sum does, and may overlap the
+// one before.
+template <std::size_t kVectors, class Tag>
 void sum_in_vectors(Tag tag, std::span<const Weighted> terms, std::span<double> sum) {
-  for (std::size_t next = 0; next < sum.size(); next += hn::Lanes(tag)) {
-    const std::size_t i = std::min(next, sum.size() - hn::Lanes(tag));
-    auto total = hn::Zero(tag);
-    for (const Weighted& term : terms)
-      total = hn::Add(total, hn::Mul(hn::Set(tag, term.weight), hn::LoadU(tag, term.values + i)));
-    hn::StoreU(total, tag, &sum[i]);
+  constexpr std::size_t kLanes = hn::MaxLanes(Tag());
+  for (std::size_t next = 0; next < sum.size(); next += kVectors * kLanes) {
+    const std::size_t i = std::min(next, sum.size() - kVectors * kLanes);
+    hn::Vec<Tag> totals[kVectors];
+#pragma GCC unroll 4
+    for (auto& total : totals) total = hn::Zero(tag);
+    for (const Weighted& term : terms) {
+      const auto weight = hn::Set(tag, term.weight);
+#pragma GCC unroll 4
+      for (std::size_t n = 0; n < kVectors; ++n)
+        totals[n] =
+            hn::Add(totals[n], hn::Mul(weight, hn::LoadU(tag, term.values + i + n * kLanes)));
+    }
+#pragma GCC unroll 4
+    for (std::size_t n = 0; n < kVectors; ++n) hn::StoreU(totals[n], tag, &sum[i + n * kLanes]);
   }
 }
 
 void sum_weighted(std::span<const Weighted> terms, std::span<double> sum) {
   constexpr hn::ScalableTag<double> kWhole;
-  if (sum.size() >= hn::Lanes(kWhole)) return sum_in_vectors(kWhole, terms, sum);
-  sum_in_vectors(hn::CappedTag<double, 1>(), terms, sum);
+  if (sum.size() >= 4 * hn::Lanes(kWhole)) return sum_in_vectors<4>(kWhole, terms, sum);
+  if (sum.size() >= hn::Lanes(kWhole)) return sum_in_vectors<1>(kWhole, terms, sum);
+  sum_in_vectors<1>(hn::CappedTag<double, 1>(), terms, sum);
 }
 
 }  // namespace millrace::inline base::weighting::HWY_NAMESPACE

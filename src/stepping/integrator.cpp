@@ -247,24 +247,37 @@ void Integrator<Real>::require_range(const ScalarSettings& scalar, const ConstVi
     fail<BlowUp>("the start field cannot be used, since solver.precision = {}", *obstacle);
 }
 
+template <class Real>
+void Integrator<Real>::start_from(const Start& fill) {
+  const auto change = guard_.change();
+  split_given(fill, {0, std::ssize(kinds)});
+  finish_start();
+}
+
+template <class Real>
+void Integrator<Real>::start_built_in(const Start& fill_scalar) {
+  const auto change = guard_.change();
+  split_built_in_velocity(settings, block, now_);
+  split_given(fill_scalar, {kComponents, std::ssize(kinds)});
+  finish_start();
+}
+
+template <class Real>
+void Integrator<Real>::split_given(const Start& fill, Range fields) {
+  Buffer values(fields.empty() ? 0 : block.box.size());
+  const View whole = View::packed(values.data(), block.box);
+  for (Index field = fields.begin; field < fields.end; ++field) {
+    fill(field, whole);
+    if (field == kV) std::fill_n(whole.first, whole.stride_y, 0.0);
+    if (field >= kComponents) require_range(settings.scalars[field - kComponents], whole);
+    split(block, whole, now_.fluctuations[field], now_.means[field]);
+  }
+}
+
 // The second projection removes the first one's round-off, and surveys a flow that has no
 // divergence.
 template <class Real>
-void Integrator<Real>::start(const Start& fill, bool has_built_in_velocity) {
-  const auto change = guard_.change();
-  if (has_built_in_velocity) split_built_in_velocity(settings, block, now_);
-  const Box& box = block.box;
-  {
-    Buffer values(box.size());
-    const View whole = View::packed(values.data(), box);
-    for (Index field = has_built_in_velocity ? kComponents : 0; field < std::ssize(kinds);
-         ++field) {
-      fill(field, whole);
-      if (field == kV) std::fill_n(whole.first, whole.stride_y, 0.0);
-      if (field >= kComponents) require_range(settings.scalars[field - kComponents], whole);
-      split(block, whole, now_.fluctuations[field], now_.means[field]);
-    }
-  }
+void Integrator<Real>::finish_start() {
   for (std::size_t n = 0; n < kinds.size(); ++n) stepper_.take_sums(now_.fluctuations[n]);
   // A projection would leave nothing of v's mean.
   std::ranges::fill(now_.means[kV].inside(), 0.0);

@@ -18,8 +18,9 @@ class Integrator {
 
   // Gives the whole values of the advanced field with this number, in the walls' frame.
   using Start = std::function<void(Index field, const View& into)>;
-  // With a built-in velocity, `fill` is asked only for the scalars.
-  void start(const Start& fill, bool has_built_in_velocity = false);
+  void start_from(const Start& fill);
+  // From the case's own velocity.
+  void start_built_in(const Start& fill_scalar);
   void restore(ByteView scalars, ArraySource& arrays);
   void repeat(const ShownSizes& shown);
   void excuse_until(Step step) { excused_until_ = step; }
@@ -38,6 +39,9 @@ class Integrator {
   const std::vector<FieldKind> kinds = advanced_fields(settings);
 
  private:
+  void split_given(const Start& fill, Range fields);
+  // Makes the fields, as they were given, ready for the first step.
+  void finish_start();
   void make_step(std::optional<double> size);
   // Each returns false if the step must be shorter. The velocity and scalars are then as they were,
   // but step_rk3 keeps the pressure and force of the stages that it finished, as its next guess.

@@ -57,18 +57,17 @@ void Simulation::start() {
   state_->with([](auto& s) {
     if (s.settings.initial.is_stored())
       fail("this case starts from a stored field, and none was given");
-    const auto fill = [&](Index field, const View& into) {
+    s.start_built_in([&](Index field, const View& into) {
       fill_scalar(s.settings, field - kComponents, into);
       add_noise(s.settings, s.block, field, into);
-    };
-    s.start(fill, true);
+    });
   });
 }
 
 void Simulation::start_from(ArraySource& source,
                             const std::function<bool(std::string_view)>& holds) {
   state_->with([&](auto& s) {
-    s.start([&](Index field, const View& into) {
+    s.start_from([&](Index field, const View& into) {
       if (field < kComponents || (holds && holds(s.kinds[field].name)))
         source.read(s.kinds[field].name, into);
       else

@@ -29,7 +29,7 @@ void subtract_from(const Block& block, const BasicView<Whole>& whole, const Mean
   block.team.threads.for_each(box.y.size(), [&](Index j, int) {
     for (Index k = box.z.begin; k < box.z.end; ++k)
       std::transform(whole.line(j, k), whole.line(j, k) + box.x.size(), rest.line(j, k),
-                     [&](double value) { return static_cast<Real>(value - profile[j]); });
+                     [mean = profile[j]](double value) { return static_cast<Real>(value - mean); });
   });
 }
 

@@ -43,8 +43,10 @@ void Stepper<Real>::take_sums(const BasicView<Real>& array) {
 
 template <class Real>
 void Stepper<Real>::copy(const BasicView<Real>& from, const BasicView<Real>& to) {
-  copy_overlap(from, to);
-  for (Index j = 0; j < block_.grid.ny(); ++j) sums_.of(to).set_cells(j, sums_.of(from).cells(j));
+  block_.team.threads.for_each(block_.grid.ny(), [&](Index j, int) {
+    copy_overlap(from, to.sub({{j, j + 1}, to.box.z, to.box.x}));
+    sums_.of(to).set_cells(j, sums_.of(from).cells(j));
+  });
 }
 
 template <class Real>
