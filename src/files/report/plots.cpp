@@ -12,6 +12,7 @@
 #include "files/report/spectrum_figures.hpp"
 #include "files/report/surface_figures.hpp"
 #include "files/report/whole_height_figures.hpp"
+#include "physics/starts.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -19,14 +20,14 @@ namespace {
 using Values = std::vector<double>;
 
 // Means over equal runs of rows, so that its size is bounded.
-std::vector<Row> history_of(JobResults& job) {
+std::vector<Row> history_of(const RowSource& rows) {
   std::vector<Row> means;
   Index run = 1, in_last = 1;
   const auto blend = [](Row& mean, const Row& row, double share) {
     for (const auto& [name, column] : kRowColumns)
       mean.*column += share * (row.*column - mean.*column);
   };
-  job.for_each_row([&](const Row& row) {
+  rows([&](const Row& row) {
     if (in_last < run) return blend(means.back(), row, 1 / static_cast<double>(++in_last));
     if (means.size() == kMostPoints) {
       for (std::size_t i = 0; i < kMostPoints / 2; ++i) {
@@ -42,23 +43,20 @@ std::vector<Row> history_of(JobResults& job) {
   return means;
 }
 
-void add_history(JobResults& job, const Statistics* statistics, Json& figures) {
-  const std::vector<Row> rows = history_of(job);
+void add_history(const Case& settings, const std::vector<Row>& rows, const Json& average,
+                 Json& figures) {
   const auto column = [&](double Row::*member) {
     Values values(rows.size());
     std::transform(rows.begin(), rows.end(), values.begin(), std::mem_fn(member));
     return values;
   };
   const Values time = column(&Row::time);
-  const Units units = units_of(job.settings());
+  const Units units = units_of(settings);
   const Json time_axis = linear(fmt::format("time ({})", units.time));
   std::vector<Json> friction{curve("Reτ", time, column(&Row::re_tau))};
-  if (statistics != nullptr && statistics->total().samples > 0)
-    friction.push_back(guide("average",
-                             {statistics->total().first_time, statistics->total().last_time},
-                             {statistics->re_tau(), statistics->re_tau()}));
+  if (!average.is_null()) friction.push_back(average);
   figures.push_back(figure("Friction Reynolds number", time_axis, linear("Reτ"), friction));
-  figures.push_back(figure(counts_wave_as_turbulence(job.settings())
+  figures.push_back(figure(counts_wave_as_turbulence(settings)
                                ? "Energy of the turbulence and the walls' wave"
                                : "Turbulent energy",
                            time_axis, linear(fmt::format("energy ({})", units.energy)),
@@ -121,27 +119,66 @@ std::string note_on(const Statistics* statistics, const Case& settings) {
           : fmt::format("Bands are two standard errors, from {} batches.", convergence.batches));
 }
 
-}  // namespace
-
-Json plots_of(JobResults& job, const StoredDataset* save, const Statistics* statistics) {
-  const Case& settings = job.settings();
-  Json figures = Json::array();
-  if (save != nullptr) figures.push_back(side_view(*save, units_of(settings)));
-  add_history(job, statistics, figures);
-  if (statistics != nullptr && statistics->total().samples > 0)
-    add_profiles(*statistics, settings, figures);
-  if (save != nullptr)
-    figures.push_back(top_view(*save, spectra_planes(settings).front(), units_of(settings)));
-  remove_unknown_curves(figures);
-  return {{"figures", figures}, {"note", note_on(statistics, settings)}};
+FlowFigures figures_of(const Case& settings, const StoredDataset* field,
+                       const Statistics* statistics) {
+  FlowFigures flow{.note = note_on(statistics, settings)};
+  if (statistics != nullptr && statistics->total().samples > 0) {
+    flow.average = guide("average", {statistics->total().first_time, statistics->total().last_time},
+                         {statistics->re_tau(), statistics->re_tau()});
+    add_profiles(*statistics, settings, flow.others);
+  }
+  if (field == nullptr) return flow;
+  flow.side_view = side_view(*field, units_of(settings));
+  flow.others.push_back(top_view(*field, spectra_planes(settings).front(), units_of(settings)));
+  return flow;
 }
 
-Json plots_of(JobResults& job) {
-  const std::optional<DatasetId> id = job.save();
-  if (!id) return plots_of(job, nullptr, nullptr);
-  const StoredDataset save = job.open(*id);
-  const Statistics statistics(job.settings(), observed_in(save).windows, *save.arrays);
-  return plots_of(job, &save, &statistics);
+// Gives u, whichever array is asked for.
+class BuiltInStart : public ArraySource {
+ public:
+  explicit BuiltInStart(const Case& settings) : settings_(settings) {}
+
+  void read(std::string_view /*name*/, const View& into) override {
+    std::vector<double> v(into.box.size()), w(into.box.size());
+    fill_start(settings_,
+               {into, View::packed(v.data(), into.box), View::packed(w.data(), into.box)});
+  }
+
+ private:
+  const Case& settings_;
+};
+
+}  // namespace
+
+FlowFigures figures_of_save(const Case& settings, const StoredDataset& save) {
+  const Statistics statistics(settings, observed_in(save).windows, *save.arrays);
+  return figures_of(settings, &save, &statistics);
+}
+
+FlowFigures figures_of_start(const Case& settings) {
+  if (settings.initial.kind == StartKind::file || settings.initial.kind == StartKind::job)
+    return figures_of(settings, nullptr, nullptr);
+  const StoredDataset start{.header = {.field = {.grid = settings.grid}},
+                            .arrays = std::make_shared<BuiltInStart>(settings)};
+  FlowFigures flow = figures_of(settings, &start, nullptr);
+  flow.note =
+      "Profiles and slices of later times need a save, and the job has none. The pictures are of "
+      "its start.";
+  return flow;
+}
+
+Json plots_of(const Case& settings, const RowSource& rows, const FlowFigures& flow) {
+  Json figures = Json::array();
+  if (!flow.side_view.is_null()) figures.push_back(flow.side_view);
+  add_history(settings, history_of(rows), flow.average, figures);
+  figures.insert(figures.end(), flow.others.begin(), flow.others.end());
+  remove_unknown_curves(figures);
+  return {{"figures", std::move(figures)}, {"note", flow.note}};
+}
+
+Json plots_of(JobResults& job, const StoredDataset* save, const Statistics* statistics) {
+  return plots_of(job.settings(), std::bind_front(&JobResults::for_each_row, &job),
+                  figures_of(job.settings(), save, statistics));
 }
 
 }  // namespace millrace::inline files

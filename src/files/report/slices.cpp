@@ -39,8 +39,9 @@ Json figure_of(const std::string& title, const Picture& picture, double length, 
 Json side_view(const StoredDataset& save, const Units& units) {
   const Grid& grid = save.header.field.grid;
   const Box box{{0, grid.ny()}, {0, 1}, {0, std::min(grid.nx, kLongestLine)}};
-  const std::vector<double> values = read_u(save, box);
-  const ConstView u = ConstView::packed(values.data(), box);
+  // Each line costs a whole chunk of every shard that it crosses.
+  const bool has_few_lines = grid.ny() <= 2 * kSideRows;
+  const std::vector<double> values = has_few_lines ? read_u(save, box) : std::vector<double>();
   const Index stride = ceil_div(box.x.size(), kMostColumns);
   const double length = grid.dx() * static_cast<double>(box.x.size());
   const double bottom = grid.y_faces.front(), top = grid.y_faces.back();
@@ -48,6 +49,12 @@ Json side_view(const StoredDataset& save, const Units& units) {
   for (Index row = 0; row < kSideRows; ++row) {
     const double y = std::lerp(top, bottom, (static_cast<double>(row) + 0.5) / kSideRows);
     const Index cell = cell_at_height(grid, y);
+    if (!has_few_lines) {
+      const std::vector<double> line = read_u(save, {{cell, cell + 1}, box.z, box.x});
+      for (Index i = 0; i < box.x.end; i += stride) picture.values.push_back(line[i]);
+      continue;
+    }
+    const ConstView u = ConstView::packed(values.data(), box);
     const Index above = std::clamp<Index>(y < grid.y(cell) ? cell : cell + 1, 1, grid.ny() - 1);
     const double share = (y - grid.y(above - 1)) / grid.gap(above);
     for (Index i = 0; i < box.x.end; i += stride)

@@ -196,8 +196,8 @@ HttpResponse Api::answer_user(const IncomingRequest& request, Leadership& leader
   const std::string user = user_of(request, leadership);
   try {
     const auto [route, arguments] = route_of(request);
-    const Call call{request,    arguments, user,   user == kAdministrator,
-                    leadership, site_,     peers_, key_};
+    const Call call{request, arguments, user,  user == kAdministrator, leadership, site_,
+                    peers_,  key_,      plots_};
     if (route.sharing == Sharing::own) return route.answer(call);
     return shared_.get(fmt::format("{} {}", leadership.term(), address_of(request)),
                        std::bind_front(route.answer, call));

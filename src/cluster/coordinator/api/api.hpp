@@ -3,6 +3,7 @@
 
 #include <semaphore>
 
+#include "cluster/coordinator/api/plot_cache.hpp"
 #include "cluster/coordinator/api/shared_answers.hpp"
 #include "cluster/coordinator/election.hpp"
 
@@ -37,6 +38,7 @@ class Api {
   std::string folder_;  // its local_identity
   mutable std::map<std::string, HttpsClient> others_;
   mutable SharedAnswers shared_;
+  mutable PlotCache plots_;
   // Of field data, at once. Each can take 64 MiB of memory.
   mutable std::counting_semaphore<> transfers_{16};
 };

@@ -3,6 +3,7 @@
 
 #include <charconv>
 
+#include "cluster/coordinator/api/plot_cache.hpp"
 #include "cluster/coordinator/leadership.hpp"
 #include "cluster/coordinator/store/peers.hpp"
 
@@ -27,6 +28,7 @@ struct Call {
   const Site& site;
   const Peers& peers;
   const ClusterKey& key;
+  PlotCache& plots;
 
   // Hands a change to the leader, and returns once it is durable or refused.
   Reply ask(const std::string& action, const std::string& target, Json body) const {
@@ -65,6 +67,7 @@ HttpResponse show_nodes(const Call& call);
 HttpResponse show_page_of_nodes(const Call& call);
 
 // job_calls.cpp
+Json brief_status_of(const Call& call);
 HttpResponse submit_job(const Call& call);
 HttpResponse change_job(const Call& call);
 HttpResponse show_job(const Call& call);

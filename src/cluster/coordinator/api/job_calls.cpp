@@ -72,6 +72,8 @@ std::optional<std::string> spares_warning(const Call& call, const JobId& job) {
 
 }  // namespace
 
+Json brief_status_of(const Call& call) { return job_view(call, &Leader::status, Detail::brief); }
+
 HttpResponse submit_job(const Call& call) {
   const Json body = with_settings(json_body(call.request));
   Reply reply = call.ask("submit", "", body);

@@ -1,61 +1,101 @@
+#include <bit>
+
 #include "cluster/coordinator/api/call.hpp"
+#include "cluster/coordinator/api/wide_reader.hpp"
 #include "files/report/plots.hpp"
-#include "saving/dataset_reader.hpp"
 
 namespace millrace::coordinator {
 namespace {
 
-constexpr Index kSampledRows = 1000;
+constexpr Index kFewestSampledRows = 1000;
 constexpr Index kRowsInARead = 8192;
+constexpr std::size_t kMostCachedJobs = 48;
 
-// A job as its hold describes it, with only a sample of its rows.
-class SampledJob : public JobResults {
+// A job's rows at the multiples of a stride, which doubles as the job goes on.
+class RowSample {
  public:
-  SampledJob(const Call& call, const Json& held)
-      : call_(call), held_(held), settings_(held.at("settings")) {}
-
-  const Case& settings() const override { return settings_; }
-  const Json& status() const override { return held_.at("status"); }
-  std::optional<DatasetId> save() const override {
-    return held_.at("save").get<std::optional<DatasetId>>();
-  }
-  std::vector<DatasetId> snapshots() const override { return held_.at("snapshots"); }
-  std::vector<DatasetId> records() const override { return held_.at("records"); }
-
-  // Up to the last durable row, saved or not, as `watch` shows them.
-  void for_each_row(const std::function<void(const Row&)>& visit) override {
-    const auto last = status().at("step").get<Step>();
-    const Index stride = std::max<Index>(last.value / kSampledRows, 1);
-    const Index span = std::max<Index>(kRowsInARead / stride, 1) * stride;
-    for (Step first(wrap(last.value - 1, stride) + 1); first <= last; first = first + span) {
-      const auto rows = call_.leadership.rows().read(call_.arguments.at(0), first,
-                                                     std::min(first + (span - stride), last));
-      for (Index index = 0; index < std::ssize(rows); index += stride) visit(rows[index]);
+  const std::vector<Row>& up_to(Step last, const RowLog& log, const JobId& job) {
+    const auto stride =
+        static_cast<Index>(std::bit_floor<std::uint64_t>(last.value / kFewestSampledRows | 1));
+    std::erase_if(rows_, [&](const Row& row) { return row.step.value % stride != 0; });
+    const Index span = std::max(kRowsInARead, stride);
+    for (Step first = (rows_.empty() ? Step() : rows_.back().step) + stride; first <= last;
+         first = first + span) {
+      const auto read = log.read(job, first, std::min(first + (span - stride), last));
+      for (Index index = 0; index < std::ssize(read); index += stride)
+        rows_.emplace_back(read[index]).extra.clear();
     }
-  }
-
-  StoredDataset open(const DatasetId& id) override {
-    const DatasetAccess access = access_to(call_, id);
-    return {access.manifest->header,
-            std::make_shared<DatasetReader>(*access.manifest, access.directory, call_.key)};
+    return rows_;
   }
 
  private:
-  const Call& call_;
-  const Json& held_;
-  Case settings_;
+  std::vector<Row> rows_;
 };
+
+Json hold(const Call& call, const Json& body) {
+  Reply reply = call.ask("hold", call.arguments.at(0), body);
+  if (reply.status != 200) throw EarlyAnswer(response_for(reply));
+  return std::move(reply.body);
+}
+
+// What the figures of a job with this status depend on.
+Json basis_of(const Json& status) { return {status.at("last_save"), status.at("end")}; }
 
 }  // namespace
 
+struct PlotCache::Entry {
+  void read_latest_save(const Call& call) {
+    const Json held = hold(call, Json::object());
+    basis = nullptr;
+    settings = held.at("settings");
+    if (const auto save = held.at("save").get<std::optional<DatasetId>>()) {
+      const DatasetAccess access = access_to(call, *save);
+      // If this throws, the hold lapses by itself.
+      figures = figures_of_save(
+          settings, {access.manifest->header, std::make_shared<WideReader>(access, call.key)});
+    } else {
+      figures = figures_of_start(settings);
+    }
+    basis = basis_of(held.at("status"));
+    call.ask("hold", call.arguments.at(0), {{"hold", held.at("hold")}, {"release", true}});
+  }
+
+  std::mutex mutex;
+  Json basis;  // null until `settings` and `figures` are valid
+  Case settings;
+  FlowFigures figures;
+  RowSample rows;
+};
+
+std::shared_ptr<PlotCache::Entry> PlotCache::entry_for(const std::string& key) {
+  const std::lock_guard lock(mutex_);
+  const auto found =
+      std::ranges::find(entries_, key, [](const auto& entry) { return entry.first; });
+  if (found != entries_.end())
+    entries_.splice(entries_.begin(), entries_, found);
+  else
+    entries_.emplace_front(key, std::make_shared<Entry>());
+  if (entries_.size() > kMostCachedJobs) entries_.pop_back();
+  return entries_.front().second;
+}
+
+// The rows go up to the last that is durable, saved or not, as `watch` shows them.
 HttpResponse show_plots(const Call& call) {
-  const JobId& id = call.arguments.at(0);
-  const Reply held = call.ask("hold", id, Json::object());
-  if (held.status != 200) return response_for(held);
-  SampledJob job(call, held.body);
-  const Json plots = plots_of(job);  // if this throws, the hold lapses by itself
-  call.ask("hold", id, {{"hold", held.body.at("hold")}, {"release", true}});
-  return json_response(plots);
+  const JobId& job = call.arguments.at(0);
+  const Json status = brief_status_of(call);
+  const auto entry = call.plots.entry_for(
+      fmt::format("{} {} {}", call.leadership.term(), job, status.at("submitted").dump()));
+  const std::lock_guard lock(entry->mutex);
+  if (entry->basis != basis_of(status)) entry->read_latest_save(call);
+  const RowLog& log = call.leadership.rows();
+  const auto last = status.at("step").get<Step>();
+  const auto rows = [&](const std::function<void(const Row&)>& visit) {
+    const std::vector<Row>& sample = entry->rows.up_to(last, log, job);
+    std::ranges::for_each(sample, visit);
+    if (!sample.empty() && sample.back().step < last)
+      std::ranges::for_each(log.read(job, last, last), visit);
+  };
+  return json_response(plots_of(entry->settings, rows, entry->figures));
 }
 
 }  // namespace millrace::coordinator

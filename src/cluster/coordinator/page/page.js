@@ -3,7 +3,6 @@
 
 const REFRESH_MS = 2000;
 const PLOT_REFRESH_MS = 10000;
-const PLOT_REST_PER_WORK = 50; // a large job's figures are read from its workers' disks
 const PATIENCE_MS = 5000;
 const PLOT_PATIENCE_MS = 60000;
 const MOST_WORDS = 16; // of a search
@@ -11,7 +10,7 @@ const MOST_WORDS = 16; // of a search
 let user = null; // who is signed in, once the cluster has said
 let chosenJob = null;
 // Of the figures on show: their `job`, its `step` and `saved_step` in them, their `date`, when more
-// are `due`, the times that the last requests `took`, any `failure`, and whether one `is_asking`.
+// are `due`, any `failure`, and whether one `is_asking`.
 let plotted = {};
 let origin = location.origin; // of the coordinator that is asked
 const failures = new Map(); // what each origin last said since all was well, the latest last
@@ -237,7 +236,7 @@ function showAgeOfPlots({ step }) {
 async function showPlots(status) {
   const { job, step, saved_step } = status;
   if (plotted.job !== job) {
-    plotted = { job, took: [0] };
+    plotted = { job };
     fill(byId("plots"));
   }
   showAgeOfPlots(status);
@@ -250,10 +249,7 @@ async function showPlots(status) {
     const plots = await ask(`jobs/${encodeURIComponent(job)}/plots`, {}, PLOT_PATIENCE_MS);
     if (own !== plotted) return;
     drawPlots(byId("plots"), plots);
-    // The least is the work that it takes. Any more was spent waiting, as for a frozen worker.
-    own.took = [...own.took, Date.now() - began].slice(-3);
-    const rest = Math.max(PLOT_REFRESH_MS, PLOT_REST_PER_WORK * Math.min(...own.took));
-    Object.assign(own, { step, saved_step, date: began, due: Date.now() + rest, failure: null });
+    Object.assign(own, { step, saved_step, date: began, due: Date.now() + PLOT_REFRESH_MS, failure: null });
   } catch (failure) {
     Object.assign(own, { due: Date.now() + PLOT_REFRESH_MS, failure: failure.error ?? "the coordinator does not answer" });
   }
