@@ -1,9 +1,12 @@
 """Coordinators on machines that are up, but whose disks, names or launchers are amiss."""
 
+import contextlib
 import json
 import os
+import resource
 import shutil
 import signal
+import socket
 import stat
 
 import pytest
@@ -253,8 +256,6 @@ def test_a_running_coordinator_takes_no_notice_of_a_renewal(start_cluster, case,
         assert stat.S_IMODE((renewed / name).stat().st_mode) == 0o600
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="admission looks only at the workers' disks")
 def test_a_job_is_not_started_while_the_coordinator_has_no_room_for_its_rows(
     start_cluster, sicken, case
 ):
@@ -264,3 +265,47 @@ def test_a_job_is_not_started_while_the_coordinator_has_no_room_for_its_rows(
         wait_until(lambda: "disk is full" in cluster.command("nodes").stdout)
         job = cluster.command("submit", case(time={"steps": 10**8}), status=None).stdout.strip()
         assert not job or holds_for(5, lambda: cluster.status(job)["state"] != "running")
+
+
+def test_jobs_save_and_wait_while_most_coordinators_lack_room(start_cluster, sicken, case):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        first, second = (sicken(nodes, name) / "full" for name in nodes.coordinators[:2])
+        nodes.wait_for_all()
+        first.touch()
+        wait_until(lambda: cluster.nodes(free_disk_bytes=0))
+        submitted = cluster.command("submit", case(time={"steps": 10**12}))
+        assert "its diagnostics will take" in submitted.stderr
+        cluster.wait_for("1", lambda status: status["step"] > 0)
+        second.touch()
+        paused = cluster.wait_for("1", "paused")
+        assert "is too full for more rows" in paused["reason"] and paused["waits"]
+        assert paused["saved_step"] == paused["step"]
+        first.unlink()
+        cluster.wait_for("1", lambda status: status["step"] > paused["step"])
+
+
+def test_callers_cannot_take_the_descriptors_that_the_records_need(start_cluster, case):
+    cluster = start_cluster(workers=2)
+    (lone,), api = cluster.nodes(role="coordinator"), Api.leader(cluster)
+    job = cluster.submit(case(time={"steps": 10**8}, checkpoint={"every_steps": 100}))
+    cluster.wait_for(job, "running")
+    resource.prlimit(lone["pid"], resource.RLIMIT_NOFILE, (256, 256))
+    kept = api.connect()
+
+    def saved_step():
+        answer = api.send("GET", f"/v1/jobs/{job}", connection=kept).getresponse()
+        return json.load(answer)["saved_step"]
+
+    saved_step()
+    host, port = lone["address"].split(":")
+    with contextlib.ExitStack() as callers:
+        for number in range(600):  # at the ports for workers, and then for clients
+            callers.enter_context(socket.create_connection((host, int(port) + (number < 300))))
+        before = saved_step()
+        wait_until(lambda: saved_step() > before + 500, 30)
+    assert "Too many open files" not in logs_of(cluster)
+
+    resource.prlimit(lone["pid"], resource.RLIMIT_NOFILE, (64, 256))
+    wait_until(lambda: b"raise its limit" in api.send(
+        "GET", "/v1/nodes", connection=kept).getresponse().read())

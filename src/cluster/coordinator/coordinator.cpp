@@ -10,6 +10,7 @@
 #include "cluster/coordinator/announcer.hpp"
 #include "cluster/coordinator/api/api.hpp"
 #include "cluster/coordinator/credentials.hpp"
+#include "cluster/coordinator/descriptors.hpp"
 #include "cluster/coordinator/http/https_server.hpp"
 #include "cluster/coordinator/kept/errand_runner.hpp"
 #include "cluster/coordinator/worker_links.hpp"
@@ -95,6 +96,7 @@ void run_coordinator(const CoordinatorOptions& options) {
       election.poll(std::bind_front(&WorkerLinks::send, &links));
       links.poll();
       peers.set(&Greeting::workers, links.heard());
+      peers.set(&Greeting::descriptor_limit, descriptor_limit());
       peers.set(&Greeting::backlog, links.backlog());
     } while (!stop_signals.arrive_within(peers.own().ready ? 100ms : 20ms));
   } catch (...) {

@@ -92,6 +92,8 @@ Seconds Leadership::decide() {
   if (now - ticked_ >= gap) {
     leader_->set_unix_offset(unix_seconds() - monotonic_seconds());
     leader_->set_backlog(backlog_);
+    if (const auto room = peers_.room_of_majority())
+      leader_->set_room_for_records(room->first, room->second);
     leader_->on_tick(now);
     ticked_ = now;
   }

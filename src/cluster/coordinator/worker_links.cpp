@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/coordinator/descriptors.hpp"
 #include "cluster/protocol/flat.hpp"
 #include "cluster/protocol/hello.hpp"
 
@@ -31,6 +32,7 @@ CoordinatorReply reply_to_newcomer(const NodeName& name, const Namesake& holder,
 // A worker states everything afresh on a new link, so a link serves one term only.
 struct WorkerLinks::Line {
   std::shared_ptr<Link> link;
+  std::shared_ptr<void> tally;  // shared by all lines that have a link, and so their count
   double opened_at = monotonic_seconds();
   bool is_welcome = false;  // its hello named this protocol
   // From its first heartbeat.
@@ -49,11 +51,13 @@ WorkerLinks::WorkerLinks(Descriptor listener, const Site& site, const Election& 
       second_opinion_(site, peers),
       network_(site.cluster.key()) {
   backlog_.attach(network_);
-  network_.accept(std::move(listener), [this](const std::shared_ptr<Link>& link) {
-    const auto line = std::make_shared<Line>(Line{link});
-    link->start({[this, line](const Bytes& frame) { on_frame(line, frame); },
-                 [this, line](const std::string& /*why*/) { on_close(line); }});
-  });
+  network_.accept(std::move(listener),
+                  [this, tally = std::make_shared<bool>()](const std::shared_ptr<Link>& link) {
+                    if (tally.use_count() > most_worker_links()) return link->close();
+                    const auto line = std::make_shared<Line>(Line{link, tally});
+                    link->start({[this, line](const Bytes& frame) { on_frame(line, frame); },
+                                 [this, line](const std::string& /*why*/) { on_close(line); }});
+                  });
 }
 
 // No link may outlive the network.

@@ -7,6 +7,7 @@
 #include "cluster/leader/data/repair.hpp"
 #include "cluster/leader/data/room.hpp"
 #include "cluster/leader/data/save_places.hpp"
+#include "cluster/leader/data/shares.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/dispatch/dispatcher.hpp"
 #include "cluster/leader/jobs/announcements.hpp"
@@ -418,6 +419,10 @@ Selected<Json> Leader::list_jobs(const Selection& selection) const {
 
 Selected<WorkerEntry> Leader::list_workers(const Selection& selection) const {
   return workers_view(state_->cluster, selection);
+}
+
+void Leader::set_room_for_records(const std::string& coordinator, Index bytes) {
+  take_room_for_records(state_->cluster, coordinator, bytes);
 }
 
 Json Leader::turn() const { return state_->cluster.turn(); }

@@ -50,6 +50,8 @@ class Leader {
   // How long a heartbeat now waits to be read. Beyond kOverrunSeconds, all the leader's limits of
   // time stretch in proportion, so that its own delay is nobody's silence.
   void set_backlog(double seconds);
+  // The free bytes of a coordinator without which nothing could be committed.
+  void set_room_for_records(const std::string& coordinator, Index bytes);
   // About ten times a second.
   void on_tick(double now);
   // Call after any run of the above.

@@ -95,7 +95,7 @@ HttpResponse change_keeping(const Call& call);
 HttpResponse fetch_slabs(const Call& call);
 
 // cluster_calls.cpp
-Json coordinators_of(const Call& call);
+Json coordinators_of(const Call& call, Index workers);
 HttpResponse drain_node(const Call& call);
 HttpResponse remove_node(const Call& call);
 HttpResponse accept_loss(const Call& call);

@@ -1,5 +1,6 @@
 #include "cluster/coordinator/api/call.hpp"
 #include "cluster/coordinator/credentials.hpp"
+#include "cluster/coordinator/descriptors.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -56,6 +57,12 @@ bool is_up(const Call& call, const Greeting& greeting) {
          call.peers.count([](const Greeting& other) { return !other.is_damaged(); }) == 0;
 }
 
+std::string note_on(const Greeting& greeting, Index workers) {
+  std::string trouble = greeting.trouble();
+  if (!trouble.empty() || !greeting.descriptor_limit) return trouble;
+  return lack_of_descriptors(*greeting.descriptor_limit, workers).value_or("");
+}
+
 Json describe(const Call& call, const CoordinatorSettings& coordinator,
               const std::optional<Greeting>& greeting) {
   return {{"name", coordinator.name},
@@ -70,12 +77,14 @@ Json describe(const Call& call, const CoordinatorSettings& coordinator,
           {"address", coordinator.api},
           {"build", greeting && !greeting->build.empty() ? Json(greeting->build) : Json()},
           {"slow", greeting && greeting->has_slow_disk() ? Json("disk") : Json()},
+          {"free_disk_bytes", greeting ? Json(greeting->free_disk_bytes) : Json()},
+          {"descriptor_limit", greeting ? Json(greeting->descriptor_limit) : Json()},
           {"leader", coordinator.name == call.site.own.name}};
 }
 
 }  // namespace
 
-Json coordinators_of(const Call& call) {
+Json coordinators_of(const Call& call, Index workers) {
   Json nodes = Json::array();
   auto greetings = call.peers.answering();
   greetings[call.site.own.name] = call.peers.own();
@@ -85,7 +94,7 @@ Json coordinators_of(const Call& call) {
     nodes.push_back(describe(
         call, coordinator, found == greetings.end() ? std::nullopt : std::optional(found->second)));
     nodes.back()["note"] =
-        found == greetings.end() ? silent[coordinator.name] : found->second.trouble();
+        found == greetings.end() ? silent[coordinator.name] : note_on(found->second, workers);
   }
   return nodes;
 }

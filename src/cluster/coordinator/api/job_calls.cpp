@@ -1,4 +1,5 @@
 #include "case/case_file.hpp"
+#include "case/expected_dt.hpp"
 #include "case/packed_rows.hpp"
 #include "cluster/coordinator/api/call.hpp"
 
@@ -70,6 +71,18 @@ std::optional<std::string> spares_warning(const Call& call, const JobId& job) {
       stepping, wanted, wanted);
 }
 
+// It is no refusal, since users often give a distant end and stop the job themselves.
+std::optional<std::string> rows_warning(const Call& call, const Case& settings) {
+  constexpr double kBytesInARow = sizeof(double) * (1 + kRowColumns.size());
+  const double bytes = (call.site.alone() ? 2 : 1) * kBytesInARow * expected_steps(settings);
+  const auto room = call.peers.room_of_majority();
+  if (!room || bytes < static_cast<double>(room->second)) return std::nullopt;
+  return fmt::format(
+      "its diagnostics will take {:.3g} GB or more, and {} has {:.3g} GB free; all jobs pause "
+      "before that is used up",
+      bytes / 1e9, room->first, static_cast<double>(room->second) / 1e9);
+}
+
 }  // namespace
 
 Json brief_status_of(const Call& call) { return job_view(call, &Leader::status, Detail::brief); }
@@ -85,6 +98,7 @@ HttpResponse submit_job(const Call& call) {
     warnings.push_back(*warning);
   else if (const auto spares = spares_warning(call, reply.body.value("job", "")))
     warnings.push_back(*spares);
+  if (const auto warning = rows_warning(call, settings)) warnings.push_back(*warning);
   return response_for(reply);
 }
 

@@ -88,18 +88,20 @@ HttpResponse show_nodes(const Call& call) {
   const auto add = [&](const Json& node) {
     text.append(text.size() > 1 ? "," : "").append(json_response(node).body);
   };
-  for (Json node; const WorkerEntry& worker : workers_of(call, selection).entries) {
+  const Selected<WorkerEntry> workers = workers_of(call, selection);
+  for (Json node; const WorkerEntry& worker : workers.entries) {
     to_json(node, worker);
     add(node);
   }
-  for (const Json& node : selected_coordinators(coordinators_of(call), selection)) add(node);
+  for (const Json& node : selected_coordinators(coordinators_of(call, workers.total), selection))
+    add(node);
   return {200, std::move(text) + "]"};
 }
 
 HttpResponse show_page_of_nodes(const Call& call) {
   const Selection selection = paged(call, selection_in(call, kNodeStates));
   const Selected<WorkerEntry> workers = workers_of(call, selection);
-  const Json coordinators = coordinators_of(call);
+  const Json coordinators = coordinators_of(call, workers.total);
   Json nodes =
       selection.page->offset == 0 ? selected_coordinators(coordinators, selection) : Json::array();
   for (const WorkerEntry& worker : workers.entries) nodes.push_back(worker);

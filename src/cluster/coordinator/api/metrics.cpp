@@ -118,6 +118,11 @@ void add_nodes(Scrape& scrape, const std::vector<WorkerEntry>& workers, const Js
   }
   for (const Json& node : coordinators) {
     ++counts[{"coordinator", node.at("state")}];
+    const prometheus::Labels name{{"node", node.at("name")}};
+    scrape.gauge("coordinator_free_disk_bytes", "Room for records", name,
+                 node.at("free_disk_bytes"));
+    scrape.gauge("coordinator_descriptor_limit", "Files and links that it may open", name,
+                 node.at("descriptor_limit"));
     if (node.at("slow").is_string()) add_slow(node.at("name"), node.at("slow"));
   }
   for (const auto& [kind, count] : counts)
@@ -140,7 +145,7 @@ HttpResponse show_metrics(const Call& call) {
   add_jobs(scrape, call);
   add_keeping(scrape, leadership.view(std::mem_fn(&Leader::keeping)));
   const std::vector<WorkerEntry> workers = workers_of(call, {}).entries;
-  add_nodes(scrape, workers, coordinators_of(call));
+  add_nodes(scrape, workers, coordinators_of(call, std::ssize(workers)));
   add_disks(scrape, workers, call.request.query.contains("all"));
   for (const Json& usage : leadership.view(std::mem_fn(&Leader::usage)))
     scrape.counter("user_machine_seconds_total", "Machine time used", {{"user", usage.at("user")}},

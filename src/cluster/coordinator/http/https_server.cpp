@@ -11,6 +11,7 @@
 #include <list>
 
 #include "cluster/coordinator/background.hpp"
+#include "cluster/coordinator/descriptors.hpp"
 #include "cluster/coordinator/http/tls_stream.hpp"
 #include "cluster/protocol/local_identity.hpp"
 #include "cluster/protocol/percent_coding.hpp"
@@ -203,6 +204,7 @@ struct HttpsServer::State {
     Descriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
     if (!socket) return Seconds(0.01);
     if (connections.size() >= kMostConnections) fail("{} are open already", kMostConnections);
+    if (!can_spare(socket.get())) fail("this process is near its limit on open files");
     std::list<Connection> added(1);
     added.front().socket = std::move(socket);
     added.front().thread = std::jthread(&State::serve, this, std::ref(added.front()));

@@ -138,6 +138,8 @@ Seconds EtcdMember::note_exit(int status) {
 
 Seconds EtcdMember::supervise() {
   const std::optional<std::string> outgrown = lack_of_address_space(site_);
+  peers_.set(&Greeting::free_disk_bytes,
+             static_cast<Index>(std::filesystem::space(site_.data_folder).available));
   peers_.set(&Greeting::lack_of_room,
              lack_of_room(site_).value_or(site_.alone() ? "" : outgrown.value_or("")));
   if (outgrown) {

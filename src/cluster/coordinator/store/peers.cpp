@@ -26,7 +26,7 @@ Index random_name() { return static_cast<Index>(checksum(random_bytes(8)) >> 12)
 MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, write_seconds, disk,
               build, store_format, unvouched, is_copy, loading, refuted, prevails, sequence,
               has_damaged_head, has_sound_entries, lack_of_room, backlog, listening, process,
-              reached, plea)
+              reached, plea, free_disk_bytes, descriptor_limit)
 
 bool Greeting::is_much_faster_than(const Greeting& other) const {
   return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&
@@ -122,6 +122,17 @@ void Peers::become_unvouched() {
   const std::lock_guard lock(mutex_);
   own_.unvouched = true;
   own_.plea = random_name();
+}
+
+std::optional<std::pair<std::string, Index>> Peers::room_of_majority() const {
+  auto greetings = answering();
+  greetings[site_.own.name] = own();
+  std::vector<std::pair<std::string, Index>> disks;
+  for (const auto& [name, greeting] : greetings)
+    if (greeting.free_disk_bytes) disks.emplace_back(name, *greeting.free_disk_bytes);
+  if (std::ssize(disks) < site_.majority()) return std::nullopt;
+  std::ranges::stable_sort(disks, std::greater(), [](const auto& disk) { return disk.second; });
+  return disks[site_.majority() - 1];
 }
 
 std::vector<Index> Peers::pleas() const {

@@ -44,6 +44,8 @@ struct Greeting {
   bool has_damaged_head = false;  // its etcd member votes, but takes no changes
   std::optional<bool> has_sound_entries;  // once it has checked them
   std::string lack_of_room;
+  std::optional<Index> free_disk_bytes;  // once it has looked
+  std::optional<Index> descriptor_limit;
   double backlog = 0;  // seconds for which a heartbeat waits to be read
 
   bool has_slow_disk() const { return write_seconds >= 0.3; }
@@ -78,6 +80,10 @@ class Peers {
   }
 
   void become_unvouched();
+
+  // The name and the free bytes of the fullest coordinator in the majority that has most room. One
+  // that is silent does not count.
+  std::optional<std::pair<std::string, Index>> room_of_majority() const;
 
   // Those of the others that were unvouched when they last answered.
   std::vector<Index> pleas() const;

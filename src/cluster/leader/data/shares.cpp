@@ -21,6 +21,10 @@ constexpr double kSecondsToRecountEachWorker = 0.03;
 constexpr double kNoticeableShare = 0.1;
 constexpr Index kDisksForFullProtection = 4;
 constexpr double kFullDiskShare = 0.03;  // that is still free
+// On a coordinator. etcd takes 64 MB at a time for its log. Each worker has a part in the manifests
+// of a save and of its records, in an attempt's record and in the roster.
+constexpr Index kLeastRoomForRecords = 80'000'000;
+constexpr Index kRoomForEachWorker = 5'000;
 
 void add_copies(const Cluster& cluster, const Placement& placement, double shard_bytes,
                 BytesByHost& bytes) {
@@ -154,7 +158,22 @@ std::optional<std::string> find_outgrown_disk(const Cluster& cluster, const Job&
 
 }  // namespace
 
+void take_room_for_records(Cluster& cluster, const std::string& coordinator, Index bytes) {
+  std::optional<std::string>& lack = cluster.lack_of_room_for_records;
+  const Index to_go_on = kLeastRoomForRecords + kRoomForEachWorker * std::ssize(cluster.workers);
+  const Index to_start_again = to_go_on + to_go_on / 4;
+  if (lack.has_value() == (bytes < (lack ? to_start_again : to_go_on))) return;
+  cluster.reschedule = true;
+  if (lack) return lack.reset();
+  lack = fmt::format(
+      "the disk of {} is too full for more rows and saves; jobs go on once it has {} MB free, so "
+      "make room there or delete old jobs",
+      coordinator, ceil_div(to_start_again, Index{1'000'000}));
+}
+
 std::optional<std::string> outgrown_share(Cluster& cluster, Job& job) {
+  if (cluster.lack_of_room_for_records && !job.is_rebuild())
+    return cluster.lack_of_room_for_records;
   KeptBytes& kept = job.kept;
   // Admission has judged a new job by its plan, and a rebuild adds nothing to what is kept.
   if (!job.next.attempt || job.is_rebuild()) return std::nullopt;

@@ -1,4 +1,4 @@
-// Keeps one job's snapshots, planes and probes from filling the disks that all jobs save on.
+// Keeps a job's snapshots, planes, probes and rows from filling the disks that all jobs need.
 #pragma once
 
 #include "cluster/leader/state/cluster.hpp"
@@ -7,5 +7,8 @@ namespace millrace::leader {
 
 // Why `job` may not go on, if what it keeps is about to outgrow its share of some disk.
 std::optional<std::string> outgrown_share(Cluster& cluster, Job& job);
+
+// Jobs stop while the coordinators still have room to commit their saves, and to delete old jobs.
+void take_room_for_records(Cluster& cluster, const std::string& coordinator, Index bytes);
 
 }  // namespace millrace::leader

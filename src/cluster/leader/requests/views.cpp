@@ -275,6 +275,7 @@ Selected<Json> queue_view(const Cluster& cluster, const Selection& selection) {
     if (!job.durable || job.is_rebuild()) continue;
     const auto& [spec, attempt, progress] = *job.durable;
     const std::string state = Json(progress.life.shown_state());
+    ++selected.total;
     ++selected.counts[state];
     if (selection.takes_state(state) && (selection.user.empty() || selection.user == spec->user) &&
         selection.finds_words_in(

@@ -139,7 +139,8 @@ Selected<WorkerEntry> workers_view(const Cluster& cluster, const Selection& sele
     if (!glance.slow.empty()) ++counts["slow"];
     if (is_selected(glance, selection)) chosen.push_back(std::move(glance));
   }
-  Selected<WorkerEntry> selected{.counts = {counts.begin(), counts.end()},
+  Selected<WorkerEntry> selected{.total = std::ssize(cluster.workers),
+                                 .counts = {counts.begin(), counts.end()},
                                  .matching = std::ssize(chosen)};
   if (selection.page) keep_page(chosen, *selection.page, is_more_notable);
   selected.entries.reserve(chosen.size());

@@ -417,6 +417,7 @@ struct Cluster {
   Index health_changes = 0;
   double arrived_at = kLongAgo;  // when a worker last joined or returned, unless it keeps failing
   bool reschedule = true;
+  std::optional<std::string> lack_of_room_for_records;  // why no job may step, if none may
   double roster_due = std::numeric_limits<double>::infinity();
   std::vector<std::string> notes;              // for the log
   std::vector<std::string> broken_invariants;  // since the last output

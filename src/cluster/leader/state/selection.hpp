@@ -39,6 +39,7 @@ struct Selection {
 
 template <class Entry>
 struct Selected {
+  Index total = 0;
   std::map<std::string, Index, std::less<>> counts;  // of all, by state
   Index matching = 0;                                // how many pass the filters
   std::vector<Entry> entries;

@@ -1,0 +1,20 @@
+// A coordinator's descriptors. Its records need a few, which no number of callers may take.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/numbers.hpp"
+
+namespace millrace::coordinator {
+
+// Of this process.
+Index descriptor_limit();
+Index most_worker_links();
+// Whether a client may keep this descriptor, which the kernel has just given out.
+bool can_spare(int descriptor);
+
+// For people, if a coordinator with that limit is nearly outgrown by the cluster.
+std::optional<std::string> lack_of_descriptors(Index limit, Index workers);
+
+}  // namespace millrace::coordinator
