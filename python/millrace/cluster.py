@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from typing import Any, Union
 
 from .program import BadInput, Error, JobFailed, StrPath, assignments, call, options, toml
-from .results import Results, export_options
+from .results import Results, export_options, with_commas
 
 # Long enough for coordinators to start again after a power cut.
 LONGEST_OUTAGE_SECONDS = 600
@@ -173,10 +173,6 @@ def id_of(job: JobOrId) -> str:
     return job.id if isinstance(job, Job) else str(job["job"] if isinstance(job, Mapping) else job)
 
 
-def with_commas(words: str | Iterable[str] | None) -> str | None:
-    return words if words is None or isinstance(words, str) else ",".join(words)
-
-
 def has_finished(status: Mapping[str, Any]) -> bool:
     if status["state"] in ("failed", "cancelled"):
         raise JobFailed(f"job {status['job']} is {status['state']}: {status['reason']}")
@@ -208,9 +204,16 @@ class Job:
         self._call("export", export_options(out, **choices))
         return Results(out)
 
-    def archive(self, out: StrPath, *, keep: bool = False, aligned: bool = False) -> Results:
+    def archive(
+        self,
+        out: StrPath,
+        *,
+        keep: bool = False,
+        aligned: bool = False,
+        staging: StrPath | None = None,
+    ) -> Results:
         """Moves its snapshots and records into a folder within `out`, until the job ends."""
-        self._call("archive", options(out=out, keep=keep, aligned=aligned))
+        self._call("archive", options(out=out, keep=keep, aligned=aligned, staging=staging))
         return Results(os.path.join(out, f"job-{self.id}-{self.status()['submitted']:.0f}"))
 
     def pack(self, out: StrPath, *, part: str | None = None) -> None:

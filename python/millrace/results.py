@@ -22,12 +22,18 @@ FOLDED_AXES = {"y": "y_folded", "y_plus": "y_plus_folded"}
 
 class Results:
     def __init__(self, folder: StrPath) -> None:
-        self.folder = Path(folder).absolute()
-        if not self.folder.is_dir():
+        self._place = folder if str(folder).startswith("s3://") else Path(folder).absolute()
+        if isinstance(self._place, Path) and not self._place.is_dir():
             raise FileNotFoundError(f"there is no folder {folder}")
 
+    @property
+    def folder(self) -> Path:
+        if not isinstance(self._place, Path):
+            raise FileNotFoundError(f"copy {self._place} into a folder, and open that")
+        return self._place
+
     def __repr__(self) -> str:
-        return f"Results({str(self.folder)!r})"
+        return f"Results({str(self._place)!r})"
 
     def summary(self) -> dict[str, Any]:
         return dict(json.loads((self.folder / "summary.json").read_bytes()))
@@ -155,12 +161,13 @@ def export_options(
     box: str | None = None,
     stride: int | Iterable[int] | None = None,
     part: str | None = None,
+    staging: StrPath | None = None,
 ) -> list[str]:
     """Each is the option of `millrace export` with that name."""
     return options(
         out=out, no_fields=not fields, aligned=aligned, from_time=from_time, to_time=to_time,
         variables=with_commas(variables), precision=precision, chunked=chunked, compress=compress,
-        box=box, stride=with_commas(stride), part=part)
+        box=box, stride=with_commas(stride), part=part, staging=staging)
 
 
 def with_commas(values: object) -> object:

@@ -40,16 +40,6 @@ CLI::Option* add(CLI::App& app, const Option& option, Repeated* target) {
       ->allow_extra_args(!option.name.starts_with("--"));
 }
 
-// It would pass for a path whose first folder is named "s3:". Python's pathlib drops one slash.
-void require_no_url(const std::string& option, const std::string& value) {
-  static const std::regex kUrl("[A-Za-z][A-Za-z0-9+.-]{0,31}:/");
-  if (std::regex_search(value, kUrl, std::regex_constants::match_continuous))
-    fail<BadInput>(
-        "{} must be a path on this machine, but {} is a URL or a remote place; use a local path, "
-        "and copy the files",
-        option, value);
-}
-
 CLI::Option* add(CLI::App& app, const Option& option, Path* target) {
   const auto set = [target, name = option.name](const std::string& value) {
     require_no_url(name, value);
@@ -96,6 +86,16 @@ void run_command_line(const std::vector<Command>& commands, int count,
   }
   if (chosen == nullptr) fail<BadInput>("name a command\n\n{}", program.help());
   chosen->run();
+}
+
+// It would pass for a path whose first folder is named "s3:". Python's pathlib drops one slash.
+void require_no_url(const std::string& option, const std::string& value) {
+  static const std::regex kUrl("[A-Za-z][A-Za-z0-9+.-]{0,31}:/");
+  if (std::regex_search(value, kUrl, std::regex_constants::match_continuous))
+    fail<BadInput>(
+        "{} must be a path on this machine, but {} is a URL or a remote place; use a local path, "
+        "and copy the files",
+        option, value);
 }
 
 void require_range(std::string_view option, Index value, Index low, Index high) {

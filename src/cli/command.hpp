@@ -43,6 +43,9 @@ struct Command {
 void run_command_line(const std::vector<Command>& commands, int count,
                       const char* const* arguments);
 
+// Throws BadInput. An option whose target is a Path needs no such call.
+void require_no_url(const std::string& option, const std::string& value);
+
 // Throws BadInput unless low <= value <= high.
 void require_range(std::string_view option, Index value, Index low, Index high);
 

@@ -197,8 +197,7 @@ def test_a_url_is_refused_as_a_place_to_write(package, case, tmp_path, monkeypat
     for place in "s3://bucket/run", Path("gs://bucket/run"):
         with pytest.raises(package.BadInput, match="is a URL"):
             package.run(path, place)
-    for command in (["export", 1], ["archive", 1], ["pack", 1], ["compare", path], ["inflow", "."],
-                    ["user", "add", "ann"]):
+    for command in ["pack", 1], ["compare", path], ["inflow", "."], ["user", "add", "ann"]:
         assert "is a URL" in millrace(*command, "--out", "s3://bucket/a.html", status=2).stderr
     assert "is a URL" in millrace("cluster", "up", "--dir", "file:///cluster", status=2).stderr
     assert list(tmp_path.iterdir()) == [path]

@@ -5,6 +5,7 @@
 #include "cli/jobs/output_folder.hpp"
 #include "cli/jobs/part_tries.hpp"
 #include "cli/jobs/run_folder.hpp"
+#include "cli/jobs/s3_output.hpp"
 #include "cluster/client/held_job.hpp"
 
 namespace millrace::inline cli {
@@ -13,7 +14,7 @@ namespace {
 struct ExportRequest {
   std::string job;
   Path cluster;
-  Path out;
+  Destination to;
   std::vector<std::string> box;
   std::vector<Index> stride;
   std::optional<double> from_time;
@@ -71,33 +72,78 @@ ExportOptions options_for(const ExportRequest& request, const Grid& grid) {
   return options;
 }
 
-void export_held(const ExportRequest& request, HeldJob& job, const FolderLock& lock,
-                 const std::optional<Part>& part) {
+void export_held(const ExportRequest& request, const Path& folder, HeldJob& job,
+                 const FolderLock& lock, const std::optional<Part>& part) {
   ExportOptions options = options_for(request, job.settings().grid);
   options.part = part;
   options.aligned = request.aligned;
-  claim_output_folder(request.out, job.status(), lock.user());
+  claim_output_folder(folder, job.status(), lock.user());
   export_results(job, lock, options);
 }
 
-void export_job(const ExportRequest& request, Client& client, const std::string& id) {
-  const auto part = request.part.empty() ? std::nullopt : std::optional(Part::parse(request.part));
-  if (part && request.no_fields)
-    throw BadInput("--part cuts the fields, so it rules out --no-fields");
-  create_output_folder(request.out);
+std::optional<Part> part_in(const ExportRequest& request) {
+  if (request.part.empty()) return std::nullopt;
+  if (request.no_fields) throw BadInput("--part cuts the fields, so it rules out --no-fields");
+  return Part::parse(request.part);
+}
+
+FolderUser exporter(Client& client, const std::string& id) {
+  return folder_user(FolderUser::Command::transfer, id, [&client] { client.check(); });
+}
+
+void tell_of_export(const ExportRequest& request, const std::string& id, Index step) {
+  fmt::print("Exported {}job {} as of step {}\n",
+             request.part.empty() ? "" : fmt::format("part {} of ", request.part), id, step);
+}
+
+void export_to_folder(const ExportRequest& request, Client& client, const std::string& id) {
+  const std::optional<Part> part = part_in(request);
+  const Path folder = request.to.out;
+  create_output_folder(folder);
   // Before the hold, so that an older save cannot follow a newer one into the folder.
-  const FolderLock lock(
-      request.out, folder_user(FolderUser::Command::transfer, id, [&] { client.check(); }), part);
+  const FolderLock lock(folder, exporter(client, id), part);
   Index step = 0;
-  try_part(request.out, part.value_or(Part{}), [&](Try turn) {
+  try_part(folder, part.value_or(Part{}), [&](Try turn) {
     with_held_job(client, id, part, HeldFor::results, turn, [&](HeldJob& job) {
-      export_held(request, job, lock, part);
+      export_held(request, folder, job, lock, part);
       step = job.status().at("saved_step");
     });
   });
-  fmt::print("Exported {}job {} as of step {}\n",
-             part ? fmt::format("part {} of ", request.part) : "", lock.user().job, step);
-  point_to_results(request.out);
+  tell_of_export(request, id, step);
+  point_to_results(folder);
+}
+
+// S3 cannot set an earlier export's files aside, where they would not pass for the latest. So a
+// prefix takes one export, though its parts may have to be run again.
+void export_to_s3(const ExportRequest& request, Client& client, const std::string& id) {
+  const std::optional<Part> part = part_in(request);
+  const std::string name = part.value_or(Part{}).name();
+  const S3Output s3(request.to.out, request.to.staging, name);
+  const FileSizes found = s3.place().list();
+  const std::string of_parts = fmt::format("{}-in-{}-parts", kJobMark, part.value_or(Part{}).count);
+  const auto refuse = [&] {
+    fail<BadInput>("{} already holds files; give each export a prefix of its own", s3.address());
+  };
+  if ((!part && found.contains("summary.json")) || (!found.empty() && !found.contains(of_parts)))
+    refuse();
+
+  const FolderLock lock(s3.folder(), exporter(client, id), part);
+  const Try turn{.is_repeat = found.contains(".tried-" + name),
+                 .finds_files = !found.empty() && !found.rbegin()->first.starts_with('.'),
+                 .folder = checksum(bytes_of(s3.address()))};
+  Index step = 0;
+  with_held_job(client, id, part, HeldFor::results, part ? turn : Try{}, [&](HeldJob& job) {
+    claim_output_folder(s3.folder(), job.status(), lock.user());
+    const std::string mark = read_file(s3.folder() / kJobMark);
+    if (!found.empty() && text_of(s3.place().read_whole(of_parts)) != mark) refuse();
+    s3.place().write_whole(of_parts, bytes_of(mark));
+    s3.place().write_whole(".tried-" + name, {});
+    export_held(request, s3.folder(), job, lock, part);
+    s3.send(s3.folder());
+    step = job.status().at("saved_step");
+  });
+  tell_of_export(request, id, step);
+  fmt::print("The results are in {}\n", s3.address());
 }
 
 }  // namespace
@@ -108,7 +154,8 @@ Command export_command() {
       "export",
       "Write a job's results as of its latest saved step",
       {{"JOB", &request->job, "The id that submit printed, or the folder of a run", kRequired},
-       {"--out", &request->out, "The folder to write into", kRequired},
+       {"--out", &request->to.out, "The folder to write into, or s3://BUCKET/PREFIX", kRequired},
+       request->to.staging_option(),
        {"--box", &request->box, "Only these cells of each field: x, y, z ranges, as in 0:64,:,32:"},
        {"--stride", &request->stride, "Every Nth cell of each field: N, or NX,NY,NZ"},
        {"--variables", &request->variables, "Only these variables of each field, as in u,p"},
@@ -123,7 +170,8 @@ Command export_command() {
        {"--to-time", &request->to_time, "Average only the statistics windows before this time"},
        cluster_option(request->cluster)},
       [request] {
-        reach_job(request->job, request->cluster, std::bind_front(export_job, *request));
+        const auto write = request->to.is_in_s3() ? export_to_s3 : export_to_folder;
+        reach_job(request->job, request->cluster, std::bind_front(write, *request));
       }};
 }
 

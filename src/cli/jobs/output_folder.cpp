@@ -16,7 +16,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Index kMarkFormat = 1;
-constexpr const char* kJobMark = ".millrace-job";
 
 // Null if it is absent or damaged.
 Json read_object(const Path& path) {

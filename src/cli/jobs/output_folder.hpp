@@ -8,6 +8,9 @@
 
 namespace millrace::inline cli {
 
+// The file by which claim_output_folder knows whose results a folder has.
+inline constexpr const char* kJobMark = ".millrace-job";
+
 // Throws BadInput if it cannot be made.
 void create_output_folder(const Path& folder);
 
