@@ -68,13 +68,6 @@ Estimate estimate(const Case& settings, const Layout& layout, const MachineFigur
   most.seconds_per_save =
       std::max(most.seconds_per_last_save,
                save_spread_seconds(most.state_bytes, sent, most.seconds_per_step));
-  // Output is stored while the job steps, and the steps wait only once that has fallen behind.
-  const double saves_worth =
-      static_cast<double>(count_snapshots(settings)) +
-      recorded_bytes(settings, block) / static_cast<double>(most.state_bytes);
-  most.seconds_for_output = std::max(
-      recording.seconds / machine.arithmetic_speed,
-      saves_worth * most.seconds_per_last_save - expected_steps(settings) * most.seconds_per_step);
   return most;
 }
 

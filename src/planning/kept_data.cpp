@@ -80,20 +80,21 @@ double recorded_bytes(const Case& settings, const Box& cells) {
 RecordingWork recording_work(const Case& settings, const Box& cells) {
   // On the machine that StepWork's arithmetic is of.
   constexpr double kSecondsOfVariable = 3e-9, kSecondsOfDerived = 7e-9, kSecondsToKeep = 6e-9;
-  constexpr double kSecondsOfMeanPressure = 0.4e-9;
-  constexpr double kBufferBytes = 64 << 20;
+  constexpr double kSecondsOfMeanPressure = 0.4e-9, kSlownessOfStrides = 2;
   const double bytes = recorded_bytes(settings, cells);
   RecordingWork work{.seconds = kSecondsToKeep * bytes / sizeof(double),
-                     .memory_bytes = std::min(bytes, kBufferBytes)};
+                     .memory_bytes = std::min(bytes, kRecordBufferBytes)};
   const double steps = expected_steps(settings);
   double instants = settings.output.probes.empty()
                         ? 0
                         : steps / static_cast<double>(settings.output.probe_every_steps);
   for (const PlaneSettings& plane : settings.output.planes) {
-    const double points = points_read(Lattice(plane, settings.grid), cells);
+    const Lattice lattice(plane, settings.grid);
+    const double points = points_read(lattice, cells);
+    const double slowness = lattice.x.stride > 1 ? kSlownessOfStrides : 1;
     const double readings = count_records(plane, settings) * (plane.every_time ? 2 : 1);
     instants += readings;
-    work.seconds += readings * points *
+    work.seconds += slowness * readings * points *
                     (kSecondsOfVariable * static_cast<double>(plane.variables.size()) +
                      kSecondsOfDerived * static_cast<double>(plane.derived.size()));
     // As it is read; and for each record of a step, as it is read ahead, sent and kept.

@@ -5,6 +5,9 @@
 
 namespace millrace::inline planning {
 
+// That a rank records between two saves, at most.
+inline constexpr double kRecordBufferBytes = 64 << 20;
+
 // Of the room on a disk, a job's snapshots, planes and probes may take this part.
 inline constexpr double kKeptShareOfDisk = 0.75;
 

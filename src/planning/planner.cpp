@@ -128,7 +128,7 @@ std::optional<Layout> choose_layout(const Case& settings, Index workers,
 
 MILLRACE_JSON(MachineFigures, arithmetic_speed, network_bytes_per_second, message_seconds,
               exchange_seconds, disk_bytes_per_second)
-MILLRACE_JSON(Estimate, seconds_for_output, memory_bytes, state_bytes, disk_bytes, bytes_per_step,
-              messages_per_step, seconds_per_step, seconds_per_save)
+MILLRACE_JSON(Estimate, memory_bytes, state_bytes, disk_bytes, bytes_per_step, messages_per_step,
+              seconds_per_step, seconds_per_save)
 
 }  // namespace millrace::inline planning

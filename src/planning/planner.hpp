@@ -31,7 +31,6 @@ struct Estimate {
   double seconds_per_step = 0;
   double seconds_per_save = 0;       // in the background
   double seconds_per_last_save = 0;  // at full speed, with no steps beside it
-  double seconds_for_output = 0;     // that snapshots and records add to the whole job
 };
 
 // The case's worker count, or one chosen from the grid and at most `available`.

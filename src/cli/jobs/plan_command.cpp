@@ -11,6 +11,7 @@
 #include "cli/text.hpp"
 #include "files/import/start_field.hpp"
 #include "planning/kept_data.hpp"
+#include "planning/output_cost.hpp"
 #include "planning/resolution.hpp"
 
 namespace millrace::inline cli {
@@ -67,7 +68,8 @@ Json plan_for(const Case& settings, const MachineFigures& machine) {
   const Index workers = wanted_workers(settings, kMostWorkers);
   const auto [layout, cost] = cost_of(settings, workers, machine);
   const double steps = expected_steps(settings);
-  const double seconds = steps * cost.seconds_per_step + cost.seconds_for_output;
+  const OutputCost output = output_cost(settings, layout, machine, cost);
+  const double seconds = steps * cost.seconds_per_step + output.seconds;
   std::vector<std::string> warnings = resolution_warnings(settings);
   if (const auto warning = worker_count_warning(settings, machine)) warnings.push_back(*warning);
   Json plan = cost;
@@ -86,7 +88,8 @@ Json plan_for(const Case& settings, const MachineFigures& machine) {
                {"resolution", resolution_of(settings)},
                {"dt", expected_dt(settings)},
                {"steps", steps},
-               {"snapshot_bytes", count_snapshots(settings) * cost.state_bytes * layout.ranks()},
+               {"snapshot_bytes", std::llround(output.snapshot_bytes)},
+               {"seconds_for_output", output.seconds},
                {"record_bytes", recorded_bytes(settings, settings.grid.cells())},
                {"row_bytes", steps * sizeof(Row)},
                {"seconds_to_finish", seconds},
