@@ -176,6 +176,8 @@ def test_a_lost_worker_stays_in_the_history_and_old_plots_say_so(start_cluster, 
     browser.wait_for(f"It waits for `millrace resume {job}`", "#job-facts")
     for shard in cluster.folder.glob("nodes/*/storage/save-*"):
         shutil.rmtree(shard)
+    cluster.kill(cluster.nodes(leader=True)[0])  # which may have read that save already
+    cluster.up()
 
     def says_so():
         # The page may have drawn the paused job already, and would then not ask again.
@@ -355,7 +357,7 @@ def test_the_page_names_its_user_and_a_jobs_and_signs_out(study):
     assert browser.run("return sessionStorage.length") == 0 and "ada" not in browser.text()
 
 
-def test_a_job_that_has_ended_promises_no_save(start_cluster, case, open_browser):
+def test_an_ended_job_shows_its_start_and_promises_no_save(start_cluster, case, open_browser):
     cluster = start_cluster(workers=1)
     job = cluster.submit(case(), "--after", cluster.submit(case(**ENDLESS)))
     cluster.command("cancel", job)
@@ -363,3 +365,4 @@ def test_a_job_that_has_ended_promises_no_save(start_cluster, case, open_browser
     browser.open(address(Api.leader(cluster), f"?job={job}"))
     browser.wait_for("Profiles and slices")
     assert not re.search("none yet|once the job has saved|next save", browser.text("#job"))
+    assert "from the side, at t = 0" in browser.text("#plots")

@@ -94,4 +94,5 @@ def test_an_archive_lets_go_only_of_what_the_bucket_has(server, cluster, tmp_pat
         assert xr.load_dataset(copy / name).equals(xr.load_dataset(local / name))
     for name in "planes/y_1.h5", "probes.h5":
         first, second = (xr.load_dataset(path) for path in sorted(copy.glob(f"records/*/{name}")))
-        assert np.array_equal(xr.concat([first.u, second.u], "time"), xr.load_dataset(local / name).u)
+        joined = xr.concat([first, second], "time").drop_duplicates("time")
+        assert np.array_equal(joined.u, xr.load_dataset(local / name).u)
