@@ -2,6 +2,7 @@
 
 #include <curl/curl.h>
 #include <fmt/ranges.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 
 #include <array>
@@ -54,6 +55,13 @@ Headers headers_for(const S3Request& request, const S3Settings& settings) {
   std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
   SHA256(body.data(), body.size(), digest.data());
   add("x-amz-content-sha256: " + to_hex(digest));
+  // Some servers take that digest on trust, and check a body only against this one.
+  if (unsigned length = 0; !body.empty() && EVP_Digest(body.data(), body.size(), digest.data(),
+                                                       &length, EVP_md5(), nullptr) == 1) {
+    std::array<std::uint8_t, 2 * digest.size()> text{};
+    const int letters = EVP_EncodeBlock(text.data(), digest.data(), static_cast<int>(length));
+    add("Content-MD5: " + std::string(text.begin(), text.begin() + letters));
+  }
   if (request.body) add("Content-Type: application/octet-stream");
   if (!settings.session_token.empty()) add("x-amz-security-token: " + settings.session_token);
   return headers;
