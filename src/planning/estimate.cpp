@@ -18,7 +18,9 @@ constexpr double kMoreThanAnyDisk = 1e18;
 
 // The fragments on each disk, over the size of a shard. Those of a smaller job in a large cluster
 // lie largely on other workers.
-double fragment_share(const Layout& layout) { return layout.ranks() < 24 ? 10.0 / 8 : 20.0 / 15; }
+double fragment_share(const Layout& layout) {
+  return copies_among(std::max<Index>(layout.ranks(), 11)) - 1;
+}
 
 double seconds_of(const StepWork& work, const MachineFigures& machine) {
   return work.arithmetic_seconds / machine.arithmetic_speed +

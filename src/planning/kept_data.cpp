@@ -14,7 +14,8 @@ constexpr double kValuesOfProbe = 4;  // u, v, w and p, besides any scalars
 // Each save stores the records since the last one, in files of at least a header and a chunk.
 constexpr double kLeastFileBytes = 20 << 10;
 constexpr double kMostUnjoined = 100;
-constexpr Index kMostCopies = 11;
+constexpr Index kMostCopies = 11;  // without the wide code
+constexpr Index kFewestForWideCode = 24;
 constexpr double kShortestSecondsBetweenSaves = 10;
 
 double probed_values_per_step(const Case& settings) {
@@ -120,6 +121,7 @@ Index count_snapshots(const Case& settings) {
 }
 
 double copies_among(Index workers) {
+  if (workers >= kFewestForWideCode) return 1 + 20.0 / 15;
   const auto count = static_cast<double>(std::min(workers, kMostCopies));
   return count <= 4 ? count : 1 + (count - 1) / (count - 3);
 }

@@ -130,9 +130,10 @@ std::optional<std::pair<std::string, Index>> Peers::room_of_majority() const {
   std::vector<std::pair<std::string, Index>> disks;
   for (const auto& [name, greeting] : greetings)
     if (greeting.free_disk_bytes) disks.emplace_back(name, *greeting.free_disk_bytes);
-  if (std::ssize(disks) < site_.majority()) return std::nullopt;
-  std::ranges::stable_sort(disks, std::greater(), [](const auto& disk) { return disk.second; });
-  return disks[site_.majority() - 1];
+  const Index dispensable = std::ssize(site_.settings.coordinators) - site_.majority();
+  if (std::ssize(disks) <= dispensable) return std::nullopt;
+  std::ranges::stable_sort(disks, {}, [](const auto& disk) { return disk.second; });
+  return disks[dispensable];
 }
 
 std::vector<Index> Peers::pleas() const {

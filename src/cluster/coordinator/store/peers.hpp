@@ -82,7 +82,7 @@ class Peers {
   void become_unvouched();
 
   // The name and the free bytes of the fullest coordinator in the majority that has most room. One
-  // that is silent does not count.
+  // that is silent is taken to have plenty.
   std::optional<std::pair<std::string, Index>> room_of_majority() const;
 
   // Those of the others that were unvouched when they last answered.
