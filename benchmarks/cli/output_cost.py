@@ -53,6 +53,7 @@ KINDS = {
     "box": "boxes = [{y = [-1.0, -0.8], every_time = 0.01}]",
     "strided": "boxes = [{stride = [2, 2, 2], every_steps = 1}]",
     "vortices": 'boxes = [{variables = ["q_criterion"], every_time = 0.02}]',
+    "vorticity": 'boxes = [{variables = ["vorticity"], every_steps = 5}]',
 }
 
 
@@ -130,7 +131,7 @@ def main() -> None:
         if os.getpid() != 1:
             os.execvp("unshare", ["unshare", "-npf", "--kill-child", "--mount-proc",
                                   sys.executable, *sys.argv])
-        subprocess.run("ip link set lo up && tc qdisc add dev lo root tbf burst 256kb latency 20ms "
+        subprocess.run("ip link set lo up && tc qdisc add dev lo root tbf burst 256kb latency 1s "
                        f"rate {options.link * options.workers}mbps", shell=True, check=True)
     folder = options.folder.resolve()
     folder.mkdir()

@@ -80,8 +80,8 @@ double recorded_bytes(const Case& settings, const Box& cells) {
 
 RecordingWork recording_work(const Case& settings, const Box& cells) {
   // On the machine that StepWork's arithmetic is of.
-  constexpr double kSecondsOfVariable = 3e-9, kSecondsOfDerived = 7e-9, kSecondsToKeep = 6e-9;
-  constexpr double kSecondsOfMeanPressure = 0.4e-9, kSlownessOfStrides = 2;
+  constexpr double kSecondsOfVariable = 3e-9, kSecondsOfDerived = 25e-9, kSecondsToKeep = 6e-9;
+  constexpr double kSecondsOfMeanPressure = 0.4e-9, kSecondsOfQ = 60e-9;
   const double bytes = recorded_bytes(settings, cells);
   RecordingWork work{.seconds = kSecondsToKeep * bytes / sizeof(double),
                      .memory_bytes = std::min(bytes, kRecordBufferBytes)};
@@ -90,14 +90,13 @@ RecordingWork recording_work(const Case& settings, const Box& cells) {
                         ? 0
                         : steps / static_cast<double>(settings.output.probe_every_steps);
   for (const PlaneSettings& plane : settings.output.planes) {
-    const Lattice lattice(plane, settings.grid);
-    const double points = points_read(lattice, cells);
-    const double slowness = lattice.x.stride > 1 ? kSlownessOfStrides : 1;
+    const double points = points_read(Lattice(plane, settings.grid), cells);
     const double readings = count_records(plane, settings) * (plane.every_time ? 2 : 1);
     instants += readings;
-    work.seconds += slowness * readings * points *
-                    (kSecondsOfVariable * static_cast<double>(plane.variables.size()) +
-                     kSecondsOfDerived * static_cast<double>(plane.derived.size()));
+    double of_point = kSecondsOfVariable * static_cast<double>(plane.variables.size());
+    for (const std::string& name : plane.derived)
+      of_point += name == "q_criterion" ? kSecondsOfQ : kSecondsOfDerived;
+    work.seconds += readings * points * of_point;
     // As it is read; and for each record of a step, as it is read ahead, sent and kept.
     const double copies =
         plane.every_time ? 1 + 3 * std::ceil(records_per_step(plane, expected_dt(settings))) : 3;
