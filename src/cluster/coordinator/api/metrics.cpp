@@ -100,7 +100,7 @@ void add_disks(Scrape& scrape, const std::vector<WorkerEntry>& workers, bool wan
     scrape.gauge("worker_free_disk_bytes", "Room for saves", {{"node", std::string(name)}}, bytes);
 }
 
-void add_nodes(Scrape& scrape, const std::vector<WorkerEntry>& workers, const Json& coordinators) {
+void add_nodes(Scrape& scrape, const Selected<WorkerEntry>& workers, const Json& coordinators) {
   std::map<std::pair<std::string, std::string>, Index> counts{{{"worker", "idle"}, 0},
                                                               {{"worker", "busy"}, 0},
                                                               {{"worker", "down"}, 0},
@@ -109,8 +109,9 @@ void add_nodes(Scrape& scrape, const std::vector<WorkerEntry>& workers, const Js
     scrape.gauge("node_slow", "1 for a machine that is found to be slow",
                  {{"node", name}, {"resource", resource}}, 1);
   };
-  for (const WorkerEntry& worker : workers) {
-    ++counts[{"worker", std::string(worker.state)}];
+  for (const auto& [state, count] : workers.counts)
+    if (state != "slow") counts[{"worker", state}] = count;
+  for (const WorkerEntry& worker : workers.entries) {
     if (worker.strikes > 0)
       scrape.gauge("worker_strikes", "Times that it has given wrong bits", {{"node", worker.name}},
                    worker.strikes);
@@ -144,9 +145,11 @@ HttpResponse show_metrics(const Call& call) {
                  leadership.commit_seconds());
   add_jobs(scrape, call);
   add_keeping(scrape, leadership.view(std::mem_fn(&Leader::keeping)));
-  const std::vector<WorkerEntry> workers = workers_of(call, {}).entries;
-  add_nodes(scrape, workers, coordinators_of(call, std::ssize(workers)));
-  add_disks(scrape, workers, call.request.query.contains("all"));
+  const bool wants_all = call.request.query.contains("all");
+  const Selected<WorkerEntry> workers =
+      workers_of(call, wants_all ? Selection{} : Selection{.most_well = kMostDisks});
+  add_nodes(scrape, workers, coordinators_of(call, workers.total));
+  add_disks(scrape, workers.entries, wants_all);
   for (const Json& usage : leadership.view(std::mem_fn(&Leader::usage)))
     scrape.counter("user_machine_seconds_total", "Machine time used", {{"user", usage.at("user")}},
                    3600 * usage.at("machine_hours").get<double>());

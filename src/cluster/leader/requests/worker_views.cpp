@@ -90,6 +90,15 @@ bool is_more_notable(const Glance& one, const Glance& other) {
   return ::strverscmp(one.worker->name().c_str(), other.worker->name().c_str()) < 0;
 }
 
+void keep_fullest_of_the_well(std::vector<Glance>& chosen, Index most) {
+  const auto rank = [](const Glance& glance) {
+    return std::pair(glance.is_well,
+                     glance.worker->free_disk_bytes.value_or(std::numeric_limits<Index>::max()));
+  };
+  keep_page(chosen, {.limit = most + std::ranges::count(chosen, false, &Glance::is_well)},
+            [&](const Glance& one, const Glance& other) { return rank(one) < rank(other); });
+}
+
 void add_load(const Cluster& cluster, const Claim& claim, WorkerEntry& entry) {
   const Job& job = cluster.jobs.at(claim.id.job);
   const Rank rank = *claim.ranks.begin();
@@ -142,6 +151,7 @@ Selected<WorkerEntry> workers_view(const Cluster& cluster, const Selection& sele
   Selected<WorkerEntry> selected{.total = std::ssize(cluster.workers),
                                  .counts = {counts.begin(), counts.end()},
                                  .matching = std::ssize(chosen)};
+  if (selection.most_well) keep_fullest_of_the_well(chosen, *selection.most_well);
   if (selection.page) keep_page(chosen, *selection.page, is_more_notable);
   selected.entries.reserve(chosen.size());
   for (const Glance& glance : chosen) selected.entries.push_back(entry_of(cluster, glance));

@@ -28,7 +28,8 @@ struct Selection {
   JobId job;
   std::string rack;
   std::vector<std::string> words;
-  std::optional<Paging> page;  // without one, all that pass the filters, by id or name
+  std::optional<Index> most_well;  // of the workers in no trouble, only so many with the least room
+  std::optional<Paging> page;      // without one, all that pass the filters, by id or name
 
   // The state "slow" stands for slow machines in any state.
   bool takes_state(std::string_view state, bool is_slow = false) const;
