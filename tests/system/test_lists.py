@@ -44,6 +44,6 @@ def test_what_a_large_cluster_sends_by_default_is_bounded(start_cluster):
     assert len(cluster.nodes()) == 103
 
     api = Api.leader(cluster)
-    assert api.get("/metrics")[1].count(b"free_disk_bytes{") == 100
-    assert api.get("/metrics?all")[1].count(b"free_disk_bytes{") >= 101
+    assert api.get("/metrics")[1].count(b"worker_free_disk_bytes{") == 100
+    assert api.get("/metrics?all")[1].count(b"worker_free_disk_bytes{") >= 101
     assert api.get("/v1/machines?limit=1001")[0] == 400

@@ -5,6 +5,7 @@
 
 #include "base/clock.hpp"
 #include "base/json.hpp"
+#include "base/lanes.hpp"
 #include "cli/client_command.hpp"
 #include "cli/commands.hpp"
 #include "cli/jobs/status_text.hpp"
@@ -30,39 +31,59 @@ struct ControlOptions {
 
 using Options = std::shared_ptr<ControlOptions>;
 
-void print_state(const std::string& job, const Json& status) {
-  fmt::print("Job {} is {}\n", job, state_text(status));
+std::string state_line(const std::string& job, const Json& status) {
+  return fmt::format("Job {} is {}\n", job, state_text(status));
 }
 
+void print_state(const std::string& job, const Json& status) {
+  fmt::print("{}", state_line(job, status));
+}
+
+// Gives a line that tells the outcome.
+using JobOrder = std::string (*)(Client&, const std::string& job);
+
 // As `rm` does, it goes on past a job that is unknown or another's, and fails in the end.
-Command for_each_job(std::string name, std::string summary,
-                     void (*order)(Client&, const std::string&)) {
+void order_all(const Client& client, const std::vector<std::string>& jobs, JobOrder order) {
+  constexpr Index kAtOnce = 32;  // they share commits
+  const Index count = std::ssize(jobs);
+  std::vector<Client> clients;
+  while (std::ssize(clients) < std::min(count, kAtOnce)) clients.push_back(client.another());
+  std::vector<std::string> lines(count), refusals(count);
+  for (Index first = 0; first < count; first += kAtOnce) {
+    const Index end = std::min(first + kAtOnce, count);
+    for_each_in_lanes(first, end, kAtOnce, [&](Index number) {
+      try {
+        lines[number] = order(clients[number - first], jobs[number]);
+      } catch (const BadInput& error) {
+        refusals[number] = error.what();
+      }
+    });
+    for (Index number = first; number < end; ++number) fmt::print("{}", lines[number]);
+  }
+  std::erase(refusals, "");
+  refusals.erase(std::unique(refusals.begin(), refusals.end()), refusals.end());
+  if (!refusals.empty()) fail<BadInput>("{}", fmt::join(refusals, "; "));
+}
+
+Command for_each_job(std::string name, std::string summary, JobOrder order) {
   const auto jobs = std::make_shared<Repeated>();
   const auto run = [jobs, order](Client& client) {
     std::set<std::string> seen;
-    std::vector<std::string> refusals;
-    for (const std::string& job : jobs->words) {
-      try {
-        if (seen.insert(job).second) order(client, job);
-      } catch (const BadInput& error) {
-        if (refusals.empty() || refusals.back() != error.what())
-          refusals.emplace_back(error.what());
-      }
-    }
-    if (!refusals.empty()) fail<BadInput>("{}", fmt::join(refusals, "; "));
+    std::erase_if(jobs->words, [&](const std::string& job) { return !seen.insert(job).second; });
+    order_all(client, jobs->words, order);
   };
   return client_command(std::move(name), std::move(summary),
                         {{"JOB", jobs.get(), "One or more ids that submit printed", kRequired}},
                         run);
 }
 
-void cancel(Client& client, const std::string& job) {
-  print_state(job, client.order(job_path(job) + "/cancel"));
+std::string cancel(Client& client, const std::string& job) {
+  return state_line(job, client.order(job_path(job) + "/cancel"));
 }
 
-void delete_job(Client& client, const std::string& job) {
+std::string delete_job(Client& client, const std::string& job) {
   client.order(job_path(job) + "/delete", {{"request_id", new_request_id()}});
-  fmt::print("Job {} is deleted\n", job);
+  return fmt::format("Job {} is deleted\n", job);
 }
 
 bool has_saved_every_step(const Json& status) { return status.at("unsaved_steps") == 0; }
