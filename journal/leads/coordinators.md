@@ -16,7 +16,7 @@
 | After a restore, `export` waits for a snapshot that was archived since the backup | [Fixed](../bugs/export-waits-for-what-was-archived-since-a-backup.md) |
 | A coordinator whose disk hangs is never named | `nodes` says so once a write has taken 10 s, [for a lone one too](../bugs/lone-coordinators-hanging-disk-is-not-named.md). `test_a_disk_that_hangs_is_named` |
 | A leader that is cut off from fewer than half the workers is never replaced | Left so, as the manual says. Nothing shows that another would hear more of them, and those workers' jobs move to the rest |
-| Rows and manifests can fill the coordinators' disks | `nodes` names a full one, which loses nothing. Jobs are still admitted without regard to it; [the limits](limits-coordinators.md) say why |
+| Rows and manifests can fill the coordinators' disks | `nodes` names a full one, which loses nothing. Jobs [save and wait](../room-for-records.md) before most are full |
 | No etcd newer than 3.4.23 has been run | Still so: neither Debian 12 nor conda-forge had one, and its Go modules were not at hand. The manual says it |
 | After `accept-loss`, a reused id meets the workers' list of deleted datasets | Gone with [the reuse of ids](../bugs/forgotten-job-id-is-used-again.md) |
 | `accept-loss` ends a term if a paused job's former worker was removed | Fixed. `ALossIsAcceptedThoughAWorkerOfAPausedJobHasBeenRemoved` |

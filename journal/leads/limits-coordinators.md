@@ -4,7 +4,7 @@
 | --- | --- |
 | Two lost disks need an operator, and lose the last changes | No fix is possible. A change that only those two had is gone. Waiting for all three instead would stop the cluster whenever one is down. Nor can the survivor tell two lost disks from two that are out of reach and still leading. It keeps all that it holds, now [wherever the others have moved](../bugs/sole-survivor-fails-if-both-lost-machines-have-new-addresses.md) |
 | `accept-loss` deletes newer saves and forgets later jobs, and a lone backup does not keep a running job | It happens only on the administrator's word, once the newer records are gone. A save's index and its rows were only in those, so the workers' files cannot be shown to be a whole save. Writing them beside the saves too would be a second store of records; not tried. A lone coordinator now needs its backup [only if it loses more than etcd's files](../bugs/one-framing-bit-ends-a-lone-coordinator.md). Ids are [no longer used again](../bugs/forgotten-job-id-is-used-again.md) |
-| The coordinators' disks are not checked for room | Not changed. A full one is named, loses nothing, and goes on by itself once there is room; with two full, nothing is saved until then. The rows that a job will need are known only if it has a count of steps, and users give a huge one to mean "until I stop it", so a check at submission would refuse ordinary jobs and miss the rest. A quota in etcd would refuse `delete` too. `test_a_job_is_not_started_while_the_coordinator_has_no_room_for_its_rows` is expected to fail |
+| The coordinators' disks are not checked for room | Fixed: [jobs save and wait](../room-for-records.md) before most are full |
 | Old records can show after a restore | Fixed for every copy of files. For a snapshot of a whole volume it is [narrowed](../bugs/restored-backup-shows-old-steps.md), and the rest [cannot be fixed](#snapshots-of-volumes) |
 | Without a quorum nothing is saved or shown, and stepping waits after 100,000 rows | No fix is possible for the first: the minority cannot know that the others have not gone on. The second bounds a worker's memory, and loses no step |
 | After all coordinators were down, commands wait for workers | No fix is possible: only they can tell a backup from the newest records. The refusal names them, and the way out |
