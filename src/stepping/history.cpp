@@ -47,10 +47,13 @@ double lasting_share(const Measures& measures) {
   return measures.energy_of_v < in_bursts ? 1 - measures.energy_of_v / in_bursts : 0;
 }
 
-// Each format has added to the end of the last.
-std::size_t bytes_of_format(Index format) {
-  return offsetof(Stored, history) + (format <= 1   ? offsetof(History, noise)
-                                      : format == 2 ? offsetof(History, energy_error)
+// Formats 2 to 5 have one more double at this place, which is skipped.
+constexpr std::size_t kPlaceOfSkipped = offsetof(Stored, history) + offsetof(History, energy_error);
+std::size_t skipped_bytes(Index format) { return format >= 2 && format <= 5 ? sizeof(double) : 0; }
+
+// Otherwise each format has added to the end of the last.
+std::size_t kept_bytes(Index format) {
+  return offsetof(Stored, history) + (format <= 2   ? offsetof(History, energy_error)
                                       : format <= 4 ? offsetof(History, gradient)
                                       : format == 5 ? offsetof(History, accurate)
                                                     : sizeof(History));
@@ -128,17 +131,20 @@ Bytes encode(const SavedHistory& saved) {
 
 SavedHistory decode_history(ByteView bytes) {
   Stored stored;
-  std::copy_n(bytes.begin(), std::min(bytes.size(), sizeof stored),
-              writable_bytes_of(std::span(&stored, 1)).begin());
+  const auto into = writable_bytes_of(std::span(&stored, 1));
+  std::ranges::copy(bytes.first(std::min(bytes.size(), kPlaceOfSkipped)), into.begin());
   if (stored.format > kFormat)
     fail("the save's stepping state has format {}, and this millrace reads up to {}: upgrade it",
          stored.format, kFormat);
-  const std::size_t fixed = bytes_of_format(stored.format);
+  const std::size_t skipped = skipped_bytes(stored.format);
+  const std::size_t fixed = kept_bytes(stored.format) + skipped;
   const bool has_remainders = stored.format >= 6 && bytes.size() > fixed;
   std::vector<double> remainders(has_remainders ? (bytes.size() - fixed) / sizeof(double) : 0);
   const std::size_t expected = fixed + std::span(remainders).size_bytes();
   if (bytes.size() != expected)
     fail("the save's stepping state has {} bytes, where {} are expected", bytes.size(), expected);
+  std::ranges::copy(bytes.first(fixed).subspan(kPlaceOfSkipped + skipped),
+                    into.subspan(kPlaceOfSkipped).begin());
   if (stored.format < 5) stored.history.inherited = 1;
   std::ranges::copy(bytes.subspan(fixed), writable_bytes_of(std::span(remainders)).begin());
   return {stored.history, stored.has_p_before != 0, stored.format >= 4, std::move(remainders)};

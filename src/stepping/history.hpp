@@ -31,10 +31,7 @@ struct History {
   double kinetic_energy = 0;
   double loss = 0;  // the dissipation, less the work of the walls and of the body forces
   double bulk_velocity = 0;
-  // The last step times its largest divergence before the projection, which no later step
-  // reads. Format 1 ends before it.
-  double noise = 0;
-  // As in Peaks, of the step to the flow last measured. Format 2 ends before it.
+  // As in Peaks, of the step to the flow last measured. Formats 1 and 2 end before it.
   double energy_error = 0;
   // Likewise, of that flow. Format 4 ends before them.
   double gradient = 0;

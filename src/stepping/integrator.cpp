@@ -84,7 +84,6 @@ void Integrator<Real>::make_step(std::optional<double> size) {
   guard_scalars(dt);
   complete_peaks(history_.time + dt);
   history_.record_step(dt, shown_.size_for(history_.step + 2, step_size_.choose(peaks_, dt)));
-  history_.noise = dt * peaks_.divergence;
   history_.accurate = step_size_.accurate_steps(peaks_);
   measured_ = false;
   gauges_.read(flow(), [&] { stepper_.await_first_ghosts(); });

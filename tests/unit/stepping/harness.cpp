@@ -25,6 +25,7 @@ Case Method::for_case(Case settings) const {
 
 void unsplit(Outcome& saved) {
   saved.scalars[0] = 3;
+  saved.scalars.insert(saved.scalars.begin() + 13 * sizeof(double), sizeof(double), 0);
   saved.scalars.resize(15 * sizeof(double));
 }
 
