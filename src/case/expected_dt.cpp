@@ -18,9 +18,10 @@ constexpr double kLeastTurbulentReynolds = 600;
 constexpr double kStrongestW = 2.7;
 constexpr double kCellsOfSmallPlane = 1e4;
 constexpr double kGrowthPerDecade = 1.4;
-// The broad lag of thin cells peaks at this height, where it is that of these u, v and w. All are
-// in wall units.
+// The broad lag of thin cells is about that of these u, v and w, at this height and with this step.
+// All are in wall units.
 constexpr double kHeightOfLag = 30;
+constexpr double kStepOfLag = 0.6;
 constexpr std::array kBroadGusts{4.5, 0.68, 2.4};
 
 bool stays_laminar(const Case& settings) {
@@ -72,7 +73,10 @@ double lag_of_gusts(const Case& settings) {
          (grid.y(j) - grid.y_faces.front()) * friction < kHeightOfLag * settings.flow.viscosity)
     ++j;
   const auto [u, v, w] = kBroadGusts;
-  return friction * (u / grid.dx() + v / grid.dy(j) + w / grid.dz());
+  const double viscosity = settings.flow.viscosity;
+  const double step = friction > 0 ? kStepOfLag * viscosity / (friction * friction) : 0;
+  return friction * (u / grid.dx() + undamped_in_y(viscosity * step, grid.dy(j)) * v / grid.dy(j) +
+                     w / grid.dz());
 }
 
 Peaks turbulent_peaks(const Case& settings) {

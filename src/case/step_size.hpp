@@ -16,6 +16,11 @@ inline constexpr double kLeastExplicitCflInY = 0.25;
 // The share of v's explicit part which counts in a cell's lag. The relaxation damps the waves that
 // v turns most.
 inline constexpr double kShareOfVInLag = 0.5;
+// In thin cells diffusion damps them too. This is the part that it leaves of the wave that v turns
+// most, and so of that share. `spread` is the step times the diffusivity (journal/thin-cells.md).
+constexpr double undamped_in_y(double spread, double dy) {
+  return 1 / (1 + 2 * spread / (dy * dy));
+}
 // A long step bears less damping where the mean flow is fast.
 inline constexpr double kShareOfSweep = 0.8;
 // In mixed precision, the largest step times stiffest_rate. Beyond it rounding shows in the wall
@@ -24,7 +29,7 @@ inline constexpr double kMostStiffnessInFloat = 1e4;
 
 // What a flow asks of the step. A cell's *speed* is |u|/dx + |w|/dz, plus |v|/dy as far as
 // kExplicitCflInY and kMostExplicitCfl allow. Its *lag* is the speed with which it carries the
-// stages' divergence. That lacks kMeanFlowShare of the mean flow, and has kShareOfVInLag of |v|/dy
+// stages' divergence. That lacks kMeanFlowShare of the mean flow, and has only a share of |v|/dy
 // up to kExplicitCflInY. A *broad* value is a plane's mean plus two standard deviations. A plane's
 // *damping* is the highest rate of its explicit diffusion and drag.
 struct Peaks {
@@ -38,10 +43,10 @@ struct Peaks {
   // The largest in any plane.
   double broad_lag = 0;
   double damping = 0;
-  double broad_speed_and_damping = 0;
-  double swept_damping = 0;  // its damping, plus kShareOfSweep of the speed of its mean u
-  double mean_speed = 0;     // of its mean velocity
-  double eddy_speed = 0;     // see fastest_eddies
+  double broad_speed_and_damping = 0;  // v counts in this speed as in the lag
+  double swept_damping = 0;            // its damping, plus kShareOfSweep of the speed of its mean u
+  double mean_speed = 0;               // of its mean velocity
+  double eddy_speed = 0;               // see fastest_eddies
 
   double eddies = 0;       // the rms gradient of the velocity's fluctuations; it may be a step old
   double turbulence = 0;   // see turbulence_of

@@ -171,7 +171,7 @@ double SweepTables::undamped_part(Index j) const {
   double diffusivity = band.viscosity();
   for (const ScalarTables& scalar : scalars)
     diffusivity = std::min(diffusivity, scalar.band.viscosity());
-  return 1 / (1 + 2 * diffusivity * dt * spacings[j].per_dy * spacings[j].per_dy);
+  return undamped_in_y(diffusivity * dt, grid.dy(j));
 }
 
 CurvatureWeights SweepTables::curvature_weights(Index j) const {

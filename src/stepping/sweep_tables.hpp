@@ -60,7 +60,7 @@ struct SweepTables {
   const MeanFlow& last_means() const { return means[plan.stages.size()]; }
   // What is left of their velocity in plane j to carry the divergence along.
   Horizontal mean_of_lag(Index j) const;
-  // What a step's diffusion leaves, in any field, of the wave that v turns most in plane j.
+  // undamped_in_y of plane j, for the field that diffuses least.
   double undamped_part(Index j) const;
   // As in PlaneCorrection. They are zero unless the sweep is a long step.
   CurvatureWeights curvature_weights(Index j) const;

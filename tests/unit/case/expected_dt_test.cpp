@@ -27,5 +27,17 @@ TEST(ExpectedDt, AllowsForTheShearOfOscillatingWalls) {
   EXPECT_NEAR(expected_dt(settings), 0.023, 0.002);
 }
 
+// Runs of these cells, with a first one of 0.2 to 1 wall unit, have a mean step of 0.0117.
+TEST(ExpectedDt, DoesNotDependOnHowThinTheWallCellsAre) {
+  for (const std::string stretch : {"2.66", "2.4", "1.6"}) {
+    const Case settings = parse_case(
+        "flow.re_bulk = 20000\ntime.end_time = 3\n"
+        "[grid]\nsize = [3.14, 2, 1.324]\ncells = [384, 512, 360]\nstretch = " +
+            stretch,
+        "case");
+    EXPECT_NEAR(expected_dt(settings), 0.0117, 0.0006) << stretch;
+  }
+}
+
 }  // namespace
 }  // namespace millrace

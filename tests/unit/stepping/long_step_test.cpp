@@ -55,6 +55,28 @@ TEST(LongStep, IsTakenOnlyInTurbulenceAndWhereItIsStable) {
   }
 }
 
+TEST(LongStep, PassesThePlainLimitOnTheEnergysErrorOnlyIfItHasTheLongWeights) {
+  const Case settings = channel({40, 30, 12, 10, tanh_faces(24, 1.5)}, 1e-4);
+  const auto step_for = [&](double plain_limit, double turbulence) {
+    return StepSize(settings).choose(
+        {.mean_speed = 0.85,
+         .turbulence = turbulence,
+         .energy_error = most_energy_error(settings) / std::pow(plain_limit, 3)},
+        0);
+  };
+  EXPECT_NEAR(step_for(1.1, 1), 1.35, 1e-9);
+  EXPECT_NEAR(step_for(0.9, 1), 0.9, 1e-9);
+  EXPECT_NEAR(step_for(0.9, 0), 0.9, 1e-9);
+}
+
+// v crosses a cell in a step over much of the buffer layer.
+TEST(LongStep, IsTakenInFullOnThinCells) {
+  const Case settings = case_of("size = [3, 2, 1.4]\ncells = [48, 384, 64]\nstretch = 2",
+                                "[flow]\nre_bulk = 2800\n[initial]\nkind = 'synthetic'");
+  const History history = decode_history(simulate(settings, {kMixed, 30}).scalars).history;
+  EXPECT_GT(history.next_dt, 1.34 * history.accurate.plain);
+}
+
 TEST(LongStep, IsNotTakenByAFaintlyDisturbedLaminarFlow) {
   const Case settings = channel({6, 3, 32, 8, tanh_faces(32, 1.5)}, 1e-3);
   Arrays start = sample(settings.grid, [](int component, double x, double y, double) {
