@@ -5,6 +5,7 @@
 #include <numbers>
 
 #include "case/drives.hpp"
+#include "case/relief.hpp"
 #include "case/scales.hpp"
 #include "case/step_size.hpp"
 
@@ -23,6 +24,8 @@ constexpr double kGrowthPerDecade = 1.4;
 constexpr double kHeightOfLag = 30;
 constexpr double kStepOfLag = 0.6;
 constexpr std::array kBroadGusts{4.5, 0.68, 2.4};
+// Over ground that varies along x, three turbulent runs took 0.41 to 0.54 of a flat wall's step.
+constexpr double kShareOverRoughGround = 0.47;
 
 bool stays_laminar(const Case& settings) {
   const FlowSettings& flow = settings.flow;
@@ -114,7 +117,9 @@ double expected_dt(const Case& settings) {
   const double plumes =
       2 * convective_speed(settings) * (1 / settings.grid.dx() + 1 / settings.grid.dz());
   peaks.broad_lag = std::max(peaks.broad_lag, plumes);
-  return StepSize(settings).choose(peaks, 0);
+  const bool is_rough =
+      relief_of(settings).mean_slope != 0 && !settings.time.dt && !stays_laminar(settings);
+  return (is_rough ? kShareOverRoughGround : 1) * StepSize(settings).choose(peaks, 0);
 }
 
 double expected_steps(const Case& settings) {

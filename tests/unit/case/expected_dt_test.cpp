@@ -39,5 +39,18 @@ TEST(ExpectedDt, DoesNotDependOnHowThinTheWallCellsAre) {
   }
 }
 
+TEST(ExpectedDt, IsShorterOverRoughGroundUnlessItIsFixed) {
+  const auto expected_with = [](const std::string& more) {
+    return expected_dt(
+        parse_case("grid = {size = [6, 2, 3], cells = [128, 96, 96]}\nflow.re_bulk = "
+                   "2800\ntime.end_time = 9\n" +
+                       more,
+                   "case"));
+  };
+  const std::string ground = "surface = {shape = 'sinusoid', height = 0.1, spacing = 1.0}\n";
+  EXPECT_LT(expected_with(ground), 0.5 * expected_with(""));
+  EXPECT_EQ(expected_with(ground + "time.dt = 0.01"), 0.01);
+}
+
 }  // namespace
 }  // namespace millrace
