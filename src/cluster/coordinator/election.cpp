@@ -71,7 +71,10 @@ bool Election::should_claim(const std::optional<Head>& head, double now) {
 
 bool Election::should_rescue(const Greeting& leader, double now) {
   const Greeting own = peers_.own();
-  if (!own.hears_workers_that_miss(leader))
+  // While thousands start, a new leader may lag behind the others without being cut off.
+  const bool hears_ever_more = leader.listening && leader.workers > most_listened_to_;
+  most_listened_to_ = leader.listening ? std::max(most_listened_to_, leader.workers) : 0;
+  if (hears_ever_more || !own.hears_workers_that_miss(leader))
     rescue_at_ = std::max(rescue_at_, now + kStrandedSeconds * slowness_);
   if (now < rescue_at_) return false;
   spdlog::warn("{} workers cannot hear the leader, and can reach this coordinator", own.workers);

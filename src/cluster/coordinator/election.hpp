@@ -50,6 +50,7 @@ class Election {
   double head_moved_ = 0;
   std::optional<double> quorum_since_;
   double rescue_at_ = 0;
+  Index most_listened_to_ = 0;  // workers, by a leader that is still listening
   double relieve_at_ = 0;
   bool has_claimed_ = false;
   std::vector<std::shared_ptr<Leadership>> past_;  // until their last users have left

@@ -14,6 +14,8 @@ constexpr double kProbeSeconds = 0.5;
 constexpr double kRollCallSeconds = 2;  // into a term
 constexpr std::size_t kMostProbes = 256;
 constexpr double kCountingSeconds = 1.25 * kHeartbeatSeconds;
+// A worker that has had no answer repeats its call ever more seldom, but within this time.
+constexpr double kLongestRepeatSeconds = 12;
 
 Index term_of(const std::shared_ptr<Leadership>& leadership) {
   return leadership ? leadership->term() : 0;
@@ -41,6 +43,7 @@ struct WorkerLinks::Line {
   Address storage;
   bool replaced = false;  // by a newer link from the same worker
   Index counted_in = -1;
+  double counted_at = 0;  // under the mutex
   bool has_testified = false;
 };
 
@@ -78,7 +81,11 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
   const auto summary = unflatten<Summary>(frame);
   const Report* const own = summary.own_report();
   heard_now_ += std::ssize(summary.reports) - Index{own != nullptr};
-  if (const Index period = period_; std::exchange(line->counted_in, period) != period) ++heard_now_;
+  if (const Index period = period_; std::exchange(line->counted_in, period) != period) {
+    ++heard_now_;
+    const std::lock_guard lock(mutex_);
+    line->counted_at = monotonic_seconds();
+  }
   const auto leadership = election_.leadership();
   // A line that has had no orders has carried only searches, which state everything. Keeping it
   // spares a new leader thousands of handshakes.
@@ -185,13 +192,23 @@ void WorkerLinks::send(const NodeName& worker, Bulletin bulletin) {
       flatten(CoordinatorReply{.bulletin = std::move(bulletin), .backlog = leaders_backlog_}));
 }
 
+// A leader that is still listening answers nobody, and so is called less often than the others.
+Index WorkerLinks::waiting() {
+  const double since = monotonic_seconds() - kLongestRepeatSeconds;
+  const std::lock_guard lock(mutex_);
+  return std::ranges::count_if(lines_,
+                               [&](auto& entry) { return entry.second->counted_at > since; });
+}
+
 void WorkerLinks::poll() {
   const auto period = static_cast<Index>(monotonic_seconds() / kCountingSeconds);
   const auto leadership = election_.leadership();
   // Each that a leader hears stands for all those whose turn has not come.
   const double weight = leadership ? heartbeat_seconds_ / kHeartbeatSeconds : 1;
-  if (period_.exchange(period) != period)
-    heard_before_ = std::lround(weight * static_cast<double>(heard_now_.exchange(0)));
+  if (period_.exchange(period) != period) {
+    const Index heard = std::lround(weight * static_cast<double>(heard_now_.exchange(0)));
+    heard_before_ = leadership && peers_.own().listening ? std::max(heard, waiting()) : heard;
+  }
   backlog_.measure();
   if (leadership) leadership->set_backlog(backlog());
   double longest = leadership ? backlog() : 0;

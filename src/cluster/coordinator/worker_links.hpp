@@ -31,6 +31,7 @@ class WorkerLinks {
 
   void on_frame(const std::shared_ptr<Line>& line, const Bytes& frame);
   void on_close(const std::shared_ptr<Line>& line);
+  Index waiting();
   void probe_unheard(const Leadership& leadership);
   // With the mutex held.
   void probe(const std::shared_ptr<Line>& line);
