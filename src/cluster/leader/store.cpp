@@ -18,6 +18,10 @@ namespace {
 constexpr std::size_t kMostEntries = 40 - Timeline::kEntries;
 constexpr std::size_t kMostEntriesOfOneJob = 7;  // its four records, two manifests, and rows
 constexpr Index kMostValues = 55'000;            // in rows
+// While thousands of workers join, the roster would be written all the time. So a change to it
+// alone waits, for longer the more was last written.
+constexpr double kSmallRosterBytes = 64e3;
+constexpr double kRosterBytesEachSecond = 2e6;
 
 std::string key(std::string_view prefix, const JobId& job) { return std::string(prefix) + job; }
 
@@ -122,6 +126,9 @@ void load(Cluster& cluster, const StoredState& stored) {
 
 std::optional<Batch> BatchWriter::next_batch() {
   if (in_flight_ || cluster_.touched.empty()) return std::nullopt;
+  if (cluster_.now < roster_at_ && cluster_.touched.size() == 1 &&
+      cluster_.is_touched.contains(Singleton::roster))
+    return std::nullopt;
   Batch batch;
   values_left_ = kMostValues;
   while (!cluster_.touched.empty() && has_room_for_a_job(batch)) {
@@ -155,6 +162,10 @@ bool BatchWriter::write(Singleton which, Batch& batch) {
   } else {
     cluster_.roster_due = std::numeric_limits<double>::infinity();
     roster_.write(cluster_, batch);
+    const auto& changes = batch.files.at(std::string(kRosterChangesKey));
+    const auto& written = changes ? changes : batch.files.at(std::string(kRosterKey));
+    roster_at_ = cluster_.now + (static_cast<double>(written->size()) - kSmallRosterBytes) /
+                                    kRosterBytesEachSecond;
   }
   return true;
 }

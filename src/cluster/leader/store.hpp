@@ -35,6 +35,7 @@ class BatchWriter {
   Cluster& cluster_;
   Timeline& timeline_;
   RosterWriter roster_;
+  double roster_at_ = 0;  // until then, it is written only together with other records
   bool in_flight_ = false;
   std::vector<std::function<void()>> effects_;  // of that batch
   Index values_left_ = 0;

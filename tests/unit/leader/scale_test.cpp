@@ -39,6 +39,28 @@ TEST(Scale, FourThousandWorkersBeatNoMoreOftenThanOneCoreCanHear) {
   EXPECT_LE(each_second, 1000);
 }
 
+TEST(Scale, TheRosterIsSeldomWrittenWhileThousandsJoin) {
+  Store store;
+  Machines machines(store);
+  Leader leader(1, {}, {}, 0, 0);
+  leader::StoredState stored;
+  Index bytes = 0;
+  for (int turn = 0; turn < 160; ++turn) {
+    const double now = 0.05 * turn;
+    for (int i = 0; i < 50 && turn < 80; ++i)
+      leader.on_summary(now, first_summary(*machines.heartbeat(machines.add())));
+    const Leader::Output output = leader.take_output(now);
+    if (!output.batch) continue;
+    for (const auto& [name, file] : output.batch->files) {
+      stored.files.erase(name);
+      if (file) bytes += std::ssize(stored.files[name] = *file);
+    }
+    leader.on_committed(now);
+  }
+  EXPECT_LT(bytes, 16e6);
+  EXPECT_EQ(Leader(2, stored, {}, 0, 0).unheard().size(), 4000);
+}
+
 TEST(Scale, AnOverrunLeaderGivesUpNoWorkerForItsOwnDelay) {
   World world(4, 1);
   const JobId job = world.submit(small_case(4, 1'000'000));

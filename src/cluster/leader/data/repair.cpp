@@ -23,7 +23,10 @@ constexpr std::size_t kFewestRepairsAtOnce = 2;
 constexpr std::size_t kMostRepairsAtOnce = 32;
 constexpr Index kRepairBytesAtOnce = 32 << 20;
 constexpr Index kWorkEachTick = 200'000;  // in look-ups of a name, so that a tick stays short
-constexpr Index kWorkOfASurvey = 40;      // for each shard that is troubled
+// While workers keep arriving, as in a cold start, each outdates the last survey. A debt of work is
+// then paid off this many times more slowly.
+constexpr Index kSlowerWhileArriving = 10;
+constexpr Index kWorkOfASurvey = 6;  // for each copy of a shard that is troubled
 constexpr Index kWorkForEachSurveyed = 3;
 constexpr Index kWorkOfAShard = 200;
 constexpr Index kWorkOfAPlan = 2000;
@@ -60,7 +63,9 @@ void look_again(Dataset& dataset, double at) {
 
 void Repairer::on_tick() {
   const bool changed = update_nodes();
-  work_left_ = std::min<Index>(work_left_, 0) + kWorkEachTick;
+  const bool holds_back = work_left_ < 0 && cluster_.now - cluster_.arrived_at < kHeartbeatSeconds;
+  work_left_ =
+      std::min<Index>(work_left_, 0) + kWorkEachTick / (holds_back ? kSlowerWhileArriving : 1);
   scrubber_.on_tick(std::ssize(up_));
   std::vector<Dataset*> due;
   for (auto& [id, dataset] : cluster_.datasets) {
@@ -127,7 +132,9 @@ void Repairer::inspect(Dataset& dataset) {
   dataset.inspected_at = cluster_.now;
   Survey survey = survey_of(cluster_, dataset, away_);
   dataset.protection = survey.shown;
-  const Index work = kWorkOfASurvey * (1 + std::ssize(survey.troubled)) + std::ssize(shards);
+  const Index copies = shards.empty() ? 1 : 1 + std::ssize(shards.front().placement.holders);
+  const Index work =
+      kWorkOfASurvey * copies * (1 + std::ssize(survey.troubled)) + std::ssize(shards);
   work_left_ -= work;
   // A survey can take more than a tick has. Later ticks then pay for the use that is made of it.
   const Index least_left = std::min<Index>(work_left_ - kWorkForEachSurveyed * work, 0);

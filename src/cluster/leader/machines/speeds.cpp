@@ -129,8 +129,8 @@ void name_stragglers(Cluster& cluster, Job& job, std::span<const double> costs,
   std::vector<std::size_t> suspects;
   for (std::size_t rank = 0; rank < members.size(); ++rank) {
     const Worker& worker = *members[rank];
-    const bool is_suspect = !worker.is_named() && recent_slowness(worker) >= kFaultySlowness &&
-                            costs[rank] + delays[rank] >= kSoundSlowness * usual_cost;
+    const bool is_suspect = costs[rank] + delays[rank] >= kSoundSlowness * usual_cost &&
+                            !worker.is_named() && recent_slowness(worker) >= kFaultySlowness;
     if (is_suspect) suspects.push_back(rank);
     sound.stays.push_back(!is_suspect && !worker.is_named());
   }
