@@ -128,3 +128,5 @@ ddf26eb7 on 32 cores that ran nothing else, three runs at each size. `perf` watc
 Every loss made one attempt, also with a tenth of a core. The slow recoveries look like a timeout, and were not traced. They predate the mend of relays that served
 each other. In a cold start the leader sent 750 to 850 MB and peaked at 2.4 GB. The one run that then waited for full protection gave up after 90 s, and the cause is not known.
 A third of a crash's work is in `schedule`, and walks and lookups in maps by name are 29% of all of it.
+
+[The next entry](leader-at-ten-thousand.md) traces those, and has later figures.
