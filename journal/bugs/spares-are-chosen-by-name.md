@@ -13,5 +13,8 @@ the queue too, or a borrower on the same host would be stopped and started for e
 
 **Test.** Four in `lending_test.cpp`, from `NorDoThoseOnAHostWhoseMemoryAnotherJobHolds` on.
 
-**Left.** A machine that has only run jobs of one rank has no known speed, and counts as typical. And on 496 machines,
-two borrowers were stopped for the reserve to no gain that could be seen, one of which started again within 0.1 s. That was not traced.
+**Left.** A machine that has only run jobs of one rank has no known speed, and counts as typical.
+
+**Later.** On 496 machines a borrower took the reserve to replace its own slow machines, was stopped to refill it, and started again
+within 0.1 s. Only a job that must move may now take another's reserve (`ABorrowerDoesNotTakeTheReserveForItsOwnSpeed`). A borrower
+is still stopped when many of the large job's machines are named slow at once, even if idle spares could replace them.

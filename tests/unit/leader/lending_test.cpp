@@ -196,6 +196,19 @@ TEST_P(Lending, TheReserveIsNotRefilledWithASlowMachine) {
   EXPECT_FALSE(spares().contains(slow.info.name));
 }
 
+// It would be stopped at once, to refill the reserve.
+TEST_P(Lending, ABorrowerDoesNotTakeTheReserveForItsOwnSpeed) {
+  start_large_job();
+  Case small = small_case(kSpares - 1, kSteps, 200);
+  small.resources.min_workers = kSpares - 1;
+  const JobId borrower = world_.submit(small);
+  queue_small_jobs(0);
+  world_.machines.all.at(world_.status(borrower)["nodes"].at(1)).speed = 0.3;
+  world_.run_for(120);
+  EXPECT_EQ(world_.status(borrower)["attempt"], 1);
+  EXPECT_EQ(spares().size(), 1);
+}
+
 TEST_P(Lending, DrainsRecallSparesToo) {
   lend_to(6);
   for (const Index rank : {10, 40, 70}) {

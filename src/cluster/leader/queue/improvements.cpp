@@ -72,6 +72,16 @@ void improve(Round& round, Job& job, const Workers& idle, Room room) {
     grow(round, job, idle);
 }
 
+// Only a job that must move may take from another's reserve, which borrowers are stopped to refill.
+Workers open_for_a_move(const Round& round, const Job& job, Workers idle) {
+  if (!round.reserves.empty() && !must_move(job)) {
+    std::unordered_set<const Worker*> of_others(round.reserves.begin(), round.reserves.end());
+    for (const NodeName& name : job.spares) of_others.erase(find(round.cluster.workers, name));
+    std::erase_if(idle, [&](const Worker* worker) { return of_others.contains(worker); });
+  }
+  return round.open_to(job, std::move(idle));
+}
+
 }  // namespace
 
 void leave_members_that_cannot_save(Round& round, Job& job) {
@@ -95,7 +105,7 @@ void improve_running_jobs(Round& round) {
   const std::shared_ptr<const MemoryHeld> held = round.memory();
   for (Job* job : round.running) {
     if (!job->run || is_due_to_stop(job->next) || job->next.attempt->takeover) continue;
-    improve(round, *job, round.open_to(*job, idle), Room(round.cluster, *job, held));
+    improve(round, *job, open_for_a_move(round, *job, idle), Room(round.cluster, *job, held));
     if (job->next.attempt->takeover)
       std::erase_if(idle, [](const Worker* worker) { return !worker->idle; });
   }
