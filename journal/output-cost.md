@@ -15,7 +15,7 @@ One worker, 128 x 96 x 96 cells. The share that output added:
 | A box with strides | 61% (59 to 73) | 23% | The same |
 
 Snapshots' room was 30% too high, since the plan gave each all 64 windows of statistics. It now counts those in use by then.
-Q cost 60 ns a point and a component of the vorticity 25 ns, where 7 had been guessed. Those two are fitted, and have not been tried on another case.
+Q cost 60 ns a point and a component of the vorticity 25 ns, where 7 had been guessed.
 I also guessed that strides double the cost of reading. The next grid was 48% off the other way, so that went again.
 
 ## Cases that the constants were not fitted to
@@ -25,9 +25,12 @@ I also guessed that strides double the cost of reading. The next grid was 48% of
 | Snapshots; 4 workers, 96 x 64 x 96 | 1.78 (1.65 to 1.85) | 1.83 | 460 | 479 |
 | A box; the same | 0.79 (0.76 to 0.87) | 1.01 | 180.6 | 180.5 |
 | Snapshots; 1 worker, 160 x 64 x 64 | 0.69 (0.27 to 1.13) | 0.52 | 510 | 532 |
+| Q; 2 workers, 64 x 80 x 48 | 1.65 (1.45 to 1.73) | 1.46 | 51.2 | 51.1 |
+| Vorticity; the same | 0.91 (0.56 to 1.03) | 1.06 | 123.9 | 123.9 |
+| A box; the same | 0.80 (-0.06 to 1.55) | 0.44 | 80.3 | 80.2 |
 | Snapshots; 5 workers at 10 MB/s, 80 x 48 x 80; by the clock | 11.3 (11.2 to 12.6) | 8.3 | 242 | 251 |
 
-The last snapshot is also the job's last save, so the measured room lacks one in twenty. Room is good to a few percent, and time to about a third. The aim of a fifth is not met.
+The last snapshot is also the job's last save, so the measured room lacks one in twenty. Room is good to a few percent, and time to about a third, but for one case whose runs scatter more than that. The aim of a fifth is not met.
 
 ## The wait for a snapshot
 

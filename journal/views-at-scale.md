@@ -14,7 +14,7 @@ page fetched it every 2 s, with every job that the cluster had. The metrics were
 | Compress | Not built. It saves the link, but neither the leader's core nor the browser's |
 | New paged requests, which the page and the tables use. The old ones stay whole | Built |
 
-So `--json` and the old requests still grow with the cluster, and nothing else does. Under the lock the leader now only copies plain
+So `--json` and the old requests still grow with the cluster. Nothing else does, but for lists of trouble. Under the lock the leader now only copies plain
 records, and the JSON is written afterwards. The search moved to the leader with the paging, and the page's tile for each worker became one bar.
 The metrics name the 100 workers with the least room, so an alarm on room still rings.
 

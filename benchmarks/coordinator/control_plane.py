@@ -173,6 +173,15 @@ class Life:
             self.wait_for_protection()
 
 
+def enter_own_namespaces() -> None:
+    """It starts this script again in them."""
+    if os.getpid() != 1:
+        os.execvp("unshare", ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc",
+                              sys.executable, *sys.argv])
+    subprocess.run("ip link set lo up && ip route add local 10.99.0.0/16 dev lo",
+                   shell=True, check=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
@@ -181,11 +190,7 @@ def main() -> None:
     parser.add_argument("--phases", nargs="+", choices=PHASES, default=PHASES)
     parser.add_argument("--keep", type=Path, help="a new folder, for the data and the logs")
     options = parser.parse_args()
-    if os.getpid() != 1:
-        os.execvp("unshare", ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc",
-                              sys.executable, *sys.argv])
-    subprocess.run("ip link set lo up && ip route add local 10.99.0.0/16 dev lo",
-                   shell=True, check=True)
+    enter_own_namespaces()
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
         root = options.keep or Path(scratch)
         root.mkdir(exist_ok=not options.keep)

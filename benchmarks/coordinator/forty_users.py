@@ -10,16 +10,13 @@ a line of JSON for each kind of polling.
 
 import argparse
 import http.client
-import os
 import statistics
-import subprocess
-import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from control_plane import ROOT, Life
+from control_plane import ROOT, Life, enter_own_namespaces
 from simulated_cluster import API_PORTS, PATIENCE, SimulatedCluster
 
 USERS = 40
@@ -70,11 +67,7 @@ def main() -> None:
     parser.add_argument("--build", type=Path, default=ROOT / "build")
     parser.add_argument("--polls", nargs="+", choices=POLLS, default=POLLS)
     options = parser.parse_args()
-    if os.getpid() != 1:
-        os.execvp("unshare", ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc",
-                              sys.executable, *sys.argv])
-    subprocess.run("ip link set lo up && ip route add local 10.99.0.0/16 dev lo",
-                   shell=True, check=True)
+    enter_own_namespaces()
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
         life = Life(options.build, Path(scratch), options.ranks)
         life.save()
