@@ -62,7 +62,6 @@ class PlaneCoder {
 
   // Predictions need this much room below overflow.
   static constexpr int kHeadroomBits = 16;
-  static constexpr int kMostAlong = kDifferences[1].along.back();
 
   static HWY_INLINE Reals all(double value) { return hn::Set(kTag, static_cast<Real>(value)); }
   static HWY_INLINE Reals at(const Real* first) { return hn::LoadU(kTag, first); }
@@ -94,11 +93,12 @@ class PlaneCoder {
         __builtin_prefetch(cells + up + i, 1, 2);
       return copy(values, line.x.size(), cells);
     }
-    for (Index k = line.fetched.begin; k < line.fetched.end; ++k)
-      __builtin_prefetch(cells + up + k * stride, 1, 2);
     for (Index i = line.x.size(); i > 0; --i, ++cells, values += rows) {
 #pragma GCC unroll 4
-      for (Index k = 0; k < rows; ++k) cells[k * stride] = values[k];
+      for (Index k = 0; k < rows; ++k) {
+        __builtin_prefetch(cells + up + k * stride, 1, 2);
+        cells[k * stride] = values[k];
+      }
     }
   }
 
@@ -149,7 +149,7 @@ class PlaneCoder {
   // v = v below - dy (du/dx + dw/dz) below.
   class ByContinuity {
    public:
-    static constexpr int along() { return 0; }
+    static constexpr int kMostAlong = 0;
 
     HWY_INLINE ByContinuity(Coder& coder, const Spacing& below)
         : old_(coder.values_below.data()),
@@ -172,6 +172,8 @@ class PlaneCoder {
   template <int Number>
   class ByDifferences {
    public:
+    static constexpr int kMostAlong = std::ranges::max(kDifferences[Number].along);
+
     HWY_INLINE ByDifferences(Coder& coder, const Spacing& below) : values_(coder.values.data()) {
       const Index shape = std::ranges::count_if(
           kShapeBounds, [&](double bound) { return below.per_dx > bound * below.per_dy; });
@@ -243,9 +245,13 @@ class PlaneCoder {
   }
 
   // Either way it leaves the rounded values in place. `line` is a copy, which no store can change.
-  template <bool Encodes, class Predictor>
+  // Each order along the line has a loop of its own, whose vectors then fit in the registers.
+  template <bool Encodes, int Along = 0, class Predictor>
   static HWY_INLINE void code_line(Coder& coder, Predictor& predictor, const GhostLine line,
                                    Word* misses) {
+    if constexpr (Along < Predictor::kMostAlong)
+      if (Along < predictor.along())
+        return code_line<Encodes, Along + 1>(coder, predictor, line, misses);
     const auto coarseness = static_cast<Real>(line.coarseness);
     const Reals quantum = all(coder.quanta[line.field] * coarseness);
     const Reals scale = all(coder.scales[line.field] / coarseness);
@@ -253,12 +259,11 @@ class PlaneCoder {
     const auto nearest = [&](Reals value) HWY_ATTR {
       return hn::BitCast(kWordTag, multiply_add(value, scale, rounder));
     };
-    RunningDifference<WordTag> differences[kMostAlong];
+    RunningDifference<WordTag> differences[std::max(Along, 1)];
     const auto along_line = [&](Words miss) HWY_ATTR {
 #pragma GCC unroll 4
-      for (int order = 0; order < kMostAlong; ++order)
-        if (order < predictor.along())
-          miss = Encodes ? differences[order].of(miss) : differences[order].undo(miss);
+      for (int order = 0; order < Along; ++order)
+        miss = Encodes ? differences[order].of(miss) : differences[order].undo(miss);
       return miss;
     };
     Real* const values = &coder.values[line.place];

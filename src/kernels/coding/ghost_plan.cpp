@@ -55,14 +55,7 @@ class FacePlanner {
 
  private:
   bool across_x() const { return side_.z == 0; }
-  void add(GhostLine line) {
-    // A field's layers across x share their cache lines, and each fetches a part of those.
-    const Range layers = boxes_[line.field].x, rows{0, line.z.size()};
-    line.fetched = rows.size() > 1 && across_x() && line.x.size() == 1
-                       ? rows.part(line.x.begin - layers.begin, layers.size())
-                       : rows;
-    add_line(plan_, lines_, line, vector_values_);
-  }
+  void add(const GhostLine& line) { add_line(plan_, lines_, line, vector_values_); }
 
   GhostLine line_of(int field, Index layer) const {
     const int dropped = std::max(
@@ -123,12 +116,7 @@ GhostPlan::GhostPlan(std::span<const Box> boxes, Side side, std::span<const Roun
   }
   std::vector<GhostLine> patches;
   for (int field = 0; field < std::ssize(boxes); ++field)
-    add_line(*this, patches,
-             {.field = field,
-              .z = boxes[field].z,
-              .x = boxes[field].x,
-              .fetched = {0, boxes[field].z.size()}},
-             vector_values);
+    add_line(*this, patches, {field, boxes[field].z, boxes[field].x}, vector_values);
   lines = std::move(patches);
 }
 

@@ -57,7 +57,6 @@ struct GhostLine {
   Index place = 0;
   double coarseness = 1;  // its quantum over its field's
   int predictor = 0;
-  Range fetched;  // the rows, from its first, whose next plane it brings into the cache
 
   // Differences are taken of what the two layers nearer the cut, with these weights, leave.
   std::array<Index, 2> nearer{};
