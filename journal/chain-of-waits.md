@@ -35,7 +35,10 @@ the quickest messages each way give their offsets. These are 171 steps on 102 ma
 | Halos, in one step of ten. Two stalls make most of it | 5 |
 | The totals | Never |
 
-On 96 other machines the step took 251 ms, and each step's slowest 249. With pencils of 12 x 48 x 12 it took 33 ms, of which 20 were hops, and the totals were a third of
+On 96 other machines the step took 251 ms, and each step's slowest 249. On 495, with a later build, it took 389 and the slowest 379, where the median machine took 118 and the slowest
+on average 292. There 2.5 hops a step were on the path, for 10 ms, and again never the totals. Nothing larger was traced.
+
+On the 102, with pencils of 12 x 48 x 12 it took 33 ms, of which 20 were hops, and the totals were a third of
 those. So **a step with no work says little about one with work**: its hops lie end to end, and in a real step they pass while the slowest machine computes.
 
 A small message takes 1.1 ms at the median, 6 at the 99th percentile and 15 at the 99.9th. Half a face, 250 KB, takes 4.8, 18 and 59.
@@ -70,16 +73,21 @@ changed nothing. I first blamed a receive window too small for packets of 60,000
 | --- | --- |
 | Totals that are used a step late, or ride on the joins; x and z at once | All the hops together are 4% of the step |
 | Inner tiles while the halo travels, on one core | The slowest machine does not wait for halos |
-| Slack between steps | By the recorded work, the slowest mean of 2, 4 or 10 steps is 251, 242 or 235 ms, against 257. [A late far field](late-far-field.md) cost more than that |
+| Slack between steps | By the recorded work, the slowest mean of 2, 4 or 10 steps is 251, 242 or 235 ms, against 257. On 495 machines it is 359, 343 or 320, against 379. [A late far field](late-far-field.md) gave one step of slack for a tenth more work |
 
-**Slow machines stay slow.** I ranked them by the first 30 steps, or by the run before, left some out, and scaled the others' recorded work up to match. This is a model, not a run:
+## Slow machines stay slow
 
-| Machines left out, of 102 | 0 | 2 | 5 | 10 | 15 | 20 |
+I ranked them by the first 30 steps, or by the run before, left some out, and scaled the others' recorded work up to match. This is a model, not a run:
+
+| Per cent of the machines left out | 0 | 2 | 5 | 10 | 15 | 20 |
 | --- | --- | --- | --- | --- | --- | --- |
-| ms a step, in the rest of the run | 260 | 241 | 226 | 197 | 206 | 213 |
+| ms a step on the 102, in the rest of the run | 260 | 241 | 226 | 197 | 206 | 213 |
 | In the next run | 259 | 230 | 205 | 206 | 217 | 230 |
+| 102 slower machines | 414 | 361 | 331 | 324 | 330 | 348 |
+| The 96, ranked by ten steps | 251 | 221 | 228 | 222 | 232 | 246 |
+| The 495 | 376 | 317 | 308 | 312 | 324 | 295 |
 
-So on such machines a twentieth to a tenth are best kept as spares. That is worth more than everything else on this page.
+Only 18 of the 495 were ever the slowest of a step. So on such machines a twentieth to a tenth are best kept as spares. That is worth more than everything else on this page.
 
 ## Fewer bytes
 
@@ -106,8 +114,20 @@ The last row cannot be decoded in vectors, and I estimate that Rice codes would 
 | A table by dy / dx, with fourth differences along the line in the core | 1,961 | 2,022 | 2,085 | 1,268 | 4,844 |
 | **That table, with third differences** | 1,957 | 2,023 | 2,054 | 1,255 | 4,829 |
 
-The table was fitted to the first field. It takes the same time as before, within about 4%. Tuning took about a tenth more, and 130 lines; it is in the commit
-"Let a halo's sender tune its predictors".
+The table was fitted to the first field. Tuning took about a tenth more time, and 130 lines; it is in the commit "Let a halo's sender tune its predictors".
+
+I first took the table to cost no time. But four runs in turn on a quiet machine, on 2 x 2 pencils, put decoding at 8.5 to 8.9 ms against 7.8 to 8.6, and the step at 125 to 130 against 119 to 135.
+Two things were to blame. These are millions of cycles to encode and to decode one halo, as means of eight runs in turn on a busy Zen 5:
+
+| | AVX2 | AVX-512 |
+| --- | --- | --- |
+| Before the table | 9.0; 13.3 | 8.5; 12.7 |
+| The order chosen inside the loop, and each layer fetching a third of the next plane (another sitting, which began at 9.4; 14.0 and 8.2; 10.7) | 10.2; 16.1 | 8.6; 12.2 |
+| A loop for each order | 9.4; 15.3 | 9.0; 15.1 |
+| That, with the fetches spread among the stores | 9.9; 15.5 | 9.1; 14.2 |
+| **A loop for each order, and a fetch with every store, as before** | 9.6; 13.7 | 8.8; 13.4 |
+
+So the table costs about 0.3 ms a step, and saves an estimated 1.2 ms of the tunnel's time. On one machine it is a loss of a quarter of a per cent.
 
 ## The solve
 
@@ -119,7 +139,22 @@ The joins' amplitudes had a packer of their own, in scalar code. They now use th
 | Float, with AVX2 | 0.38, 0.36 | 0.24, 0.21 |
 | Double | 0.61, 0.59 | 0.31, 0.31 |
 
-Mixed precision kept its bits on 2 x 2 and 16 x 3 pencils. Double did not: a few very large amplitudes used to take their whole group along unrounded.
+On the quiet machine above, whole steps showed no gain: the phase took 1.0 ms before, and 1.0 to 1.1 after. I do not know why.
+
+The passes were left alone. This is the median of 96 one-core machines, in mixed precision:
+
+| ms | Measured | Floor | By |
+| --- | --- | --- | --- |
+| The transform; back | 3.5; 3.6 | 1.7 each | Reading and writing 21 MB at 25 GB/s |
+| The traces | 2.0 | 0.8 | Reading it |
+| The sweep | 1.7 | 1.7 | Reading and writing it |
+| The modes | 1.3 | 0.9 | Multiply-adds |
+| Corners; joins; the exchange | 0.5; 1.1; 3.2 | | |
+
+That is 17 ms of a busy time of 132, so reaching those floors would gain 4% of a step. The profile is flat. I estimate that summing the spectrum's bits inside the transforms would
+save 0.4% of a step, vectorising the joins 0.5%, and moving ghosts across x by transposes 0.4%. None was built.
+
+With the new packer, mixed precision kept its bits on 2 x 2 and 16 x 3 pencils. Double did not: a few very large amplitudes used to take their whole group along unrounded.
 
 ## Turbines
 

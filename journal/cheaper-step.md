@@ -95,7 +95,7 @@ under the same load, or 35 cycles a vector for a stage. A shared core doubles th
 
 ## The chain of waits
 
-Counted from the code, for 34 x 28 pencils; nothing here was timed or changed.
+Counted from the code, for 34 x 28 pencils; nothing here was timed or changed. [A later trace](chain-of-waits.md) found that the totals hold up no real step.
 
 | Part | Rounds, one after another |
 | --- | --- |
