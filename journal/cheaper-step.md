@@ -121,3 +121,5 @@ turn, three times each. The first three rows are `millrace bench` on 384 x 512 x
 
 So the aim of 1.5 is missed, and the trials on one core misled in two ways. On thin wall cells the step has not grown at all, presumably for the limit on the broad lag.
 And with many threads a step is dearer. In the second row the correction, which now has the term for gusts, went from 29 to 37 ms.
+
+[memory-passes.md](memory-passes.md) goes on from here.

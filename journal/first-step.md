@@ -24,3 +24,16 @@ Making one component at a time would have needed only one temporary, but each co
 **Neither is halved.** A start takes 0.71 of the time, and a restore 1.08. On that machine they were 8 and 2.6 steps to begin with, so the reported figures were mostly
 a virtual machine's slow first touch of pages. What is left of a start is four sweeps with their solves, two to project the field and two to find the first pressure, and
 the two steps before a row can be shown. A restore is little more than those two steps. The eigenvectors and the rings' decays, both in long double, are 7% of the set-up's profile.
+
+## A second try
+
+With the step itself cheaper, 30 to 40% of a start's processor time is the kernel's clearing of new pages. Three loops were made quicker, with the same bits. In two profiles of each, out of about 9,000 samples:
+
+| Change | Before | After |
+| --- | --- | --- |
+| The spline sums four vectors at a time | 897, 746 | 603, 610 |
+| The curl, and taking off the means, in vectors | 342, 283 | 211, 201 |
+| The means' sums, four lines at a time. **Not kept** | 296, 258 | 454, 434 |
+
+On a 32-core Zen 3 with a busy host, a start then took 2.12 and 2.10 s against 689df3fb's 4.06, 3.46 and 2.98, which is 0.61. A restore took 1.00 and 1.06 against 0.98, 1.00 and 0.84. A third run of the new build
+ran out of time. **So both are still missed.** Of a restore's 0.68 s on a smaller grid, the first step with its checks took 0.28 and reading into new pages 0.18. Halving that would need the memory to be ready beforehand.
