@@ -46,7 +46,7 @@ Band::Band(const Case& settings, double longest_step, std::optional<Index> scala
   });
 
   // Thomas's algorithm for (1 - b h nu d2/dy2) W = 1.
-  const double step = (getenv("WW") ? atof(getenv("WW")) : kStages.back().viscous.next) * step_of_weight(settings, longest_step);
+  const double step = kStages.back().viscous.next * step_of_weight(settings, longest_step);
   std::vector<double> back(ny);
   std::vector<double> weight(ny, 1.0);
   for (Index j = 0; j < ny; ++j) {

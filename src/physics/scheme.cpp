@@ -1,5 +1,5 @@
 #include "physics/scheme.hpp"
-#include <cstdlib>
+
 namespace millrace::inline physics {
 namespace {
 
@@ -29,10 +29,10 @@ Stages stages_of(double long_share) {
     mix(stage.viscous.next, kLongViscous[n].next);
     mix(stage.advective.older, kLongAdvective[n].older);
     mix(stage.advective.next, kLongAdvective[n].next);
-    mix(stage.mean_u_share, (getenv("MU") ? atof(getenv("MU")) : kLongMeanUShare));
+    mix(stage.mean_u_share, kLongMeanUShare);
   }
   auto& [first, second, third] = stages;
-  mix(second.relaxation, (getenv("RX") ? atof(getenv("RX")) : kLongRelaxation));
+  mix(second.relaxation, kLongRelaxation);
   mix(first.rate, kLongFirstRate);
   mix(second.rate, kLongCube / (kLongFirstRate * (1 - kLongFirstRate)));
   // The rest makes the step second order, and leaves the second stage no share in it.

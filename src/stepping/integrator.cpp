@@ -13,7 +13,6 @@
 namespace millrace::inline stepping {
 namespace {
 
-thread_local double g_alarm = 0;
 constexpr int kFirstTrials = 2;
 constexpr int kMostHalvings = 20;
 constexpr PressureGuess kTakeP{1, 0};
@@ -84,9 +83,7 @@ void Integrator<Real>::make_step(std::optional<double> size) {
   if (step_size_.is_runaway(peaks_.speed)) blow_up();
   guard_scalars(dt);
   complete_peaks(history_.time + dt);
-  if (block.team.rank() == Rank(0)) { const double h = dt; const Peaks& p = peaks_;
-    fprintf(stderr, "S t %.3f dt %.6f cfl %.3f blag %.3f grad %.3f eddies %.5f mean %.3f shear %.3f turb %.2f eerr %.5f div %.3f rms %.5f share %.2f alarm %.2g ofacc %.3f tried %.3f\n", history_.time + h, h, h*p.speed, h*p.broad_lag, h*p.gradient, p.eddies, h*p.mean_speed, h*p.shear, p.turbulence, h*h*h*p.energy_error, h*p.divergence, h*p.rms_divergence, history_.long_share(h), g_alarm, h / history_.accurate.lengthened, history_.next_dt / h); }
-  history_.record_step(dt, shown_.size_for(history_.step + 2, getenv("DT") ? std::min({2.6 / peaks_.speed, 1.1 * dt, dt * std::pow(atof(getenv("GUARD") ? getenv("GUARD") : "1e9") / (dt * peaks_.divergence), .25)}) : step_size_.choose(peaks_, dt)));
+  history_.record_step(dt, shown_.size_for(history_.step + 2, step_size_.choose(peaks_, dt)));
   history_.accurate = step_size_.accurate_steps(peaks_);
   measured_ = false;
   gauges_.read(flow(), [&] { stepper_.await_first_ghosts(); });
@@ -96,7 +93,7 @@ void Integrator<Real>::make_step(std::optional<double> size) {
 // The stages take the pressure and force from the last two steps, and one projection corrects them.
 template <class Real>
 bool Integrator<Real>::step_one_solve(double dt) {
-  const double long_share = getenv("SHARE") ? (dt > 0.008 ? atof(getenv("SHARE")) : 0) : history_.long_share(dt);
+  const double long_share = history_.long_share(dt);
   const Stages stages = stages_of(long_share);
   std::array<StageTask, kStages.size()> tasks;
   for (std::size_t n = 0; n < stages.size(); ++n) {
@@ -105,7 +102,7 @@ bool Integrator<Real>::step_one_solve(double dt) {
                 n > 0,     long_share};
   }
   PressureGuess mean = pressure_times_.extrapolate(dt / 2);
-  mean.curved = (getenv("CU") ? atof(getenv("CU")) : 1) * long_share * pressure_times_.missed_curve(dt / 2);
+  mean.curved = long_share * pressure_times_.missed_curve(dt / 2);
   tasks[1].pressure.curved = kCurvatureOfSecond * mean.curved;
   tasks[2].pressure.curved = mean.curved / stages[2].share;
   if (!predict(tasks, now_, now_, {other_, dt, mean}, dt)) return false;
@@ -163,7 +160,7 @@ bool Integrator<Real>::predict(std::span<const StageTask> stages, const SplitFie
     if (plan.measures) take_measures(totals.measures);
     peaks_ = totals.peaks;
     if (stages.empty()) peaks_.divergence = 0;
-    return getenv("DT") || step_size_.accepts(peaks_, judged);
+    return step_size_.accepts(peaks_, judged);
   };
   if (is_accepted()) return true;
   if (stages.empty()) return false;
@@ -185,7 +182,6 @@ double Integrator<Real>::correct() {
 
 template <class Real>
 void Integrator<Real>::take_measures(const Measures& measures) {
-  g_alarm = measures.max_divergence / divergence_limit_.after(history_.dt, peaks_, measures);
   if (measures.has_max_divergence && history_.step > excused_until_) {
     const double limit = divergence_limit_.after(history_.dt, peaks_, measures);
     if (measures.max_divergence > limit)

@@ -121,10 +121,10 @@ const SweepTotals& Stepper<Real>::predict(SweepPlan plan, const SplitFields<Real
   tables_.verify();
   pressure_ = p;
   correction_ = {velocity, phi, projection.step, p, p_before, guess, -predicted_->corner_pressure};
-  if (plan.is_whole_step()) correction_.gusts = {(getenv("GU") ? atof(getenv("GU")) : kGustShare), kCalmCfl};
+  if (plan.is_whole_step()) correction_.gusts = {kGustShare, kCalmCfl};
   const Stage last = plan.stages.empty() ? Stage{} : plan.stages.back().stage;
   drift_time_ = last.rate * dt;
-  implicit_time_ = (getenv("PW") ? atof(getenv("PW")) : last.viscous.next) * dt;
+  implicit_time_ = last.viscous.next * dt;
   return *predicted_;
 }
 

@@ -193,7 +193,7 @@ double SweepTables::swept_weight(Index j) const {
 
 RoomWeights SweepTables::room(int stage, Index j) const {
   const double step = plan.stages[stage].dt / kExplicitCflInY;
-  return {(getenv("MX") ? atof(getenv("MX")) : kMostExplicitCfl) / kExplicitCflInY,
+  return {kMostExplicitCfl / kExplicitCflInY,
           kLeastExplicitCflInY / kExplicitCflInY,
           {step * spacings[j].per_dx, step * spacings[j].per_dz},
           {means[stage].at(j - 1), means[stage].at(j), means[stage].at(j + 1)}};

@@ -123,7 +123,6 @@ void Totals::start(const SweepTables& tables, int signal, double corner_pressure
     for (Index n = 0; n < kJobValues; ++n)
       job[n] = n < kJobSums ? job[n] + plane[n] : std::max(job[n], plane[n]);
   }
-  if (sweep.delivers) for (Index j = 0; j < ny; ++j) if (plane_values_[kJobValues * j + kDivergenceOfLast] == job[kDivergenceOfLast]) { fprintf(stderr, "J %ld\n", j); break; }
   own_divergence_ = job[kDivergenceOfFirst];
   if (block_.team.rank() == Rank(0)) {
     job[kSignal] = signal;

@@ -60,10 +60,9 @@ class Room {
 template <class Real>
 class GustTerm {
  public:
-  HWY_INLINE GustTerm(GustWeights weights, double step, const Spacing& spacing, double weight)
+  HWY_INLINE GustTerm(GustWeights weights, double step, const Spacing& spacing)
       : per_length_(per_cell_length<Real>(spacing, weights.share * step / 4)),
-        calm_(Spread<Real>()(weights.share * weights.calm / 2)) {
- static const double cp = (getenv("CP") ? atof(getenv("CP")) : 99), cy = (getenv("CY") ? atof(getenv("CY")) : 99), gy = (getenv("GY") ? atof(getenv("GY")) : 1), gx = (getenv("GP") ? atof(getenv("GP")) : 1); cp_ = Spread<Real>()(weights.share * cp / 2); cy_ = Spread<Real>()(weights.share * cy / 2); gy_ = Spread<Real>()(gy); static const double n = (getenv("WN") ? atof(getenv("WN")) : 0); gx_ = Spread<Real>()(gx * __builtin_pow(weight, n)); }
+        calm_(Spread<Real>()(weights.share * weights.calm / 2)) {}
 
   // From the projected velocity on the cells' faces, and phi ahead less phi behind along each axis.
   // Another thread may be writing the plane above, so `far` lacks v, which continuity gives.
@@ -74,14 +73,14 @@ class GustTerm {
 #pragma GCC unroll 2
     for (int c = kU; c <= kW; c += kW - kU) {
       in_y = multiply_add(per_length_[c], near[c] - far[c], in_y);
-      sum = multiply_add(gx_ * hn::Clamp(beyond(per_length_[c] * (near[c] + far[c]), calm_), hn::Neg(cp_), cp_), rise[c], sum);
+      sum = multiply_add(beyond(per_length_[c] * (near[c] + far[c]), calm_), rise[c], sum);
     }
-    return multiply_add(gy_ * hn::Clamp(beyond(in_y, calm_), hn::Neg(cy_), cy_), rise[kV], sum);
+    return multiply_add(beyond(in_y, calm_), rise[kV], sum);
   }
 
  private:
   Triple<Real> per_length_;
-  Vector<Real> calm_, cp_, cy_, gy_, gx_;
+  Vector<Real> calm_;
 };
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE::flow

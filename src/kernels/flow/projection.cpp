@@ -126,7 +126,7 @@ HWY_FLATTEN CorrectionBits<Real> correct_lines(const Correction<Real>& correctio
   const Vector<Real> in_z = all(c.step * weight * spacing.per_dz);
   const Vector<Real> swept = all(plane.swept);
   const CurvatureWeights curvature_weights = plane.curvature;
-  const GustTerm<Real> gust_term(c.gusts, c.step, spacing, weight);
+  const GustTerm<Real> gust_term(c.gusts, c.step, spacing);
   BitSum<Real> of_far_u = 0;
   Bits<Real> of_fields, of_phi, of_p, of_p_before;
   Bits<Real> of_new_u, of_new_v, of_new_w, of_new_p;
