@@ -147,3 +147,16 @@ The error bars were first counted at d3fbe9b, with a fixed step of 0.1. These ar
 | `budgets/k/dissipation` | 82%, 97% | 76%, 94% |
 
 The count in the manual is at af2901d, with the adaptive step. Its 128 seeds are three runs of consecutive numbers between 1 and 185. The count with `until_converged` was not repeated.
+
+## The long step at the limit
+
+With the long step, two runs of `retau180.toml` gave Re_tau 176.27 and 176.26, and both just missed the limit of 1.5% on the mean velocity. That is 1.0% under the reference's friction.
+
+| Cause | Its part of that | How I know |
+| --- | --- | --- |
+| The grid | 0.5% or more | 256 cells in x gave 177.17 +- 0.18, and +0.99% in the mean velocity. The mean flow crosses as many cells in a step there |
+| The step | 0.11 +- 0.06% | Two independent pairs of ensembles of `large180`, against half the step, each gave 0.11 +- 0.08% |
+| Sampling | +-0.1 to 0.16% | A run's own standard error |
+
+The shipped case keeps its grid, since the finer one costs 1.75 times as much. The second run also missed the tool's limit of 1e-9 on a spectrum's sum, with 1.5e-9. Other runs in mixed
+precision gave 0.7e-9 to 0.9e-9, and the case's own double precision gives 2e-13.
