@@ -12,7 +12,7 @@ For 34 x 28 pencils of 96 x 512 x 90 cells in mixed precision. Messages are coun
 
 | Round | Messages a rank | KB a rank | Who passes it on | Can it hold up the rank that is last? |
 | --- | --- | --- | --- | --- |
-| The halo: four faces, each in two halves, and four corners | 12, and 16 before | 2,020 | Nobody | Only if a neighbour is slow too |
+| The halo: four faces and four corners, each in two halves | 16 | 2,020 | Nobody | Only if a neighbour is slow too |
 | The join along x: to two pencils on either side | 4 | 186 | | No. Their messages are already there |
 | Its second round: the sum of a run of five, to six far pencils | 6 | 6 | The stepping thread of the run's middle | No. The runs that it hears from do not contain it |
 | The join along z, likewise | 4 + 5 | 203 | The same | No. The other rows do not depend on it |
@@ -63,7 +63,9 @@ message, then twice its usual size, took 280 and 360 ms while both machines were
 A second run, on 102 slower machines, had no such stall in 90 steps, and the work fell from 198.0 to 195.5 ms.
 
 A link that works beside the core wants the first half to leave early, though. Between four namespaces at 720 Mbit/s (`slow_links.py`), one message raised the critical path's
-messages from 4 ms to 16. So **faces still go in halves, and each corner now goes whole.** By those figures that saves 0.6% of the work; it was not timed by itself.
+messages from 4 ms to 16. So I sent only the corners whole ("Send each corner of a halo in one message"), for an estimated 0.6% of the work.
+In 130 steps of that build on 495 machines, one corner again stalled, for 353 ms, which cost 0.7%. Three stalls do not prove that the size is the cause, but no gain
+was left to show. **So that was undone, and every neighbour still gets two messages.**
 
 **Stalls of 210 ms are the tunnel's.** About 40 messages took that long at the first large all-to-all of the statistics, in each run, and mostly from the same
 machines. Those machines counted as many TCP timeouts, each resending about 16 segments, where our message is two. A shorter timeout on our own sockets

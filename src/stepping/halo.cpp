@@ -41,7 +41,6 @@ Halo<Real>::Neighbour::Neighbour(Halo& halo, Index x, Index z, Tag to, Tag from)
     : rank(halo.block_.team.layout.rank(halo.block_.team.x_place() + x,
                                         halo.block_.team.z_place() + z)),
       part(z == 0 ? HaloPart::across_x : HaloPart::all),
-      is_whole(x != 0 && z != 0 && halo.block_.team.threads.size() == 1),
       out(halo, to, {x, z}, false),
       in(halo, from, {x, z}, true) {}
 
@@ -110,10 +109,8 @@ std::vector<Box> Halo<Real>::boxes_towards(Index x, Index z, bool ghosts) const 
 }
 
 template <class Real>
-void Halo<Real>::begin_messages(Range chunk, int thread) {
+void Halo<Real>::begin_messages(Range y, int thread) {
   for (Neighbour& neighbour : neighbours_) {
-    const Range y = neighbour.is_whole ? block_.box.y : chunk;
-    if (y.begin < chunk.begin) continue;
     GhostCoder<Real>& coder = neighbour.out.coders[thread];
     Message& message = neighbour.out.messages[thread];
     message = block_.team.mesh.allocate(kHeaderBytes + coder.most_bytes(y.size()));
@@ -133,7 +130,6 @@ void Halo<Real>::add_plane(const HaloFields<Real>& fields, Index j, int thread) 
 template <class Real>
 void Halo<Real>::send_messages(Index chunk, int thread) {
   for (Neighbour& neighbour : neighbours_) {
-    if (neighbour.is_whole && chunk + 1 < chunks_) continue;
     Message& message = neighbour.out.messages[thread];
     message.shrink(kHeaderBytes + neighbour.out.coders[thread].bytes());
     if (neighbour.held.empty())

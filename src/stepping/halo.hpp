@@ -74,8 +74,6 @@ class Halo {
 
     Rank rank;
     HaloPart part;  // the first that includes its ghosts
-    // A corner is too small to gain by leaving early, so a lone thread sends it in one message.
-    bool is_whole;
     Stream out, in;
     std::vector<Message> held;  // for each chunk
     Index planes_awaited = 0;
@@ -90,7 +88,7 @@ class Halo {
     return depth_ + (kinds_[field].face == axis ? 1 : 0);
   }
   Boxes boxes_towards(Index x, Index z, bool ghosts) const;
-  void begin_messages(Range chunk, int thread);
+  void begin_messages(Range y, int thread);
   void add_plane(const HaloFields<Real>& fields, Index j, int thread);
   void send_messages(Index chunk, int thread);
   void send_held();
