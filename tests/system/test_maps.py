@@ -75,3 +75,75 @@ def test_a_run_does_not_go_on_over_other_ground(case, tmp_path, package):
 def test_a_map_that_does_not_fit_is_refused(case, tmp_path, datasets, cause):
     file = case(grid=GRID, surface={"path": write(tmp_path / "a.h5", **datasets)})
     assert cause in millrace("plan", file, status=2).stderr
+
+
+HEIGHTS = 0.3 * np.random.default_rng(2).random((8, 8))
+
+
+def write_labelled(path, name, values, **coordinates):
+    """With a dimension scale on each axis, as netCDF-4 has."""
+    with h5py.File(write(path, **{name: values}, **coordinates), "a") as file:
+        for axis, own in zip(file[name].dims, coordinates):
+            file[own].make_scale(own)
+            axis.attach_scale(file[own])
+    return str(path)
+
+
+@pytest.mark.parametrize("name, plain, stored, axes", [
+    ("height", HEIGHTS, HEIGHTS.T[None, None], ["time", "band", "X", "Z"]),
+    ("height", HEIGHTS[:1], HEIGHTS[0], ["x"]),
+    ("force_x", np.resize(HEIGHTS, (20, 1, 8)), np.resize(HEIGHTS, (20, 8)), ["y", "x"]),
+])
+def test_a_maps_axes_go_by_their_names(case, tmp_path, name, plain, stored, axes):
+    coordinates = dict(zip(axes, map(np.arange, stored.shape)))
+    for out, path in (("a", write(tmp_path / "a.h5", **{name: plain})),
+                      ("b", write_labelled(tmp_path / "b.h5", name, stored, **coordinates))):
+        tables = {"surface": {"path": path}} if name == "height" else {"forces": [{"path": path}]}
+        file = case(grid={**GRID, "cells": [16, 20, 40]}, time={"steps": 2}, **tables)
+        millrace("run", file, "--out", tmp_path / out)
+    assert read_rows(tmp_path / "a") == read_rows(tmp_path / "b")
+
+
+@pytest.mark.parametrize("coordinates, cause", [
+    ({"z": -np.arange(8), "x": np.arange(8)}, "z, which does not rise"),
+    ({"y": np.arange(8), "x": np.arange(8)}, "varies along y, which is upwards"),
+    ({"z": np.arange(8), "x": 0.75 * np.arange(8)}, "covers the box along x with 8 values"),
+    ({"z": np.linspace(0, 3, 8), "x": np.arange(8)}, "covers the box along z with 8 values"),
+])
+def test_a_map_is_not_laid_against_its_coordinates(case, tmp_path, coordinates, cause):
+    path = write_labelled(tmp_path / "a.h5", "height", HEIGHTS, **coordinates)
+    assert cause in millrace("plan", case(grid=GRID, surface={"path": path}), status=2).stderr
+
+
+def test_a_misspelt_force_is_not_left_out(case, tmp_path):
+    path = write(tmp_path / "a.h5", force_x=HEIGHTS, forceZ=HEIGHTS)
+    assert "forceZ, which must be named force_z" in millrace(
+        "plan", case(grid=GRID, forces=[{"path": path}]), status=2).stderr
+
+
+def test_a_map_in_netcdf_3_is_named_as_such(case, tmp_path):
+    (tmp_path / "a.nc").write_bytes(b"CDF\x02" + bytes(28))
+    assert "netCDF-3" in millrace(
+        "plan", case(grid=GRID, surface={"path": str(tmp_path / "a.nc")}), status=2).stderr
+
+
+def test_a_disc_may_not_cut_a_slope_beside_its_tower(case, tmp_path):
+    ridge = np.zeros((24, 1))
+    ridge[13:16] = 0.7
+    file = case(grid=GRID, surface={"path": write(tmp_path / "a.h5", height=ridge)}, turbines=[
+        {"position": [1.0, -0.4, 1.5], "diameter": 1.0, "thrust_coefficient": 1.0}])
+    assert "disc cuts the ground" in millrace("plan", file, status=2).stderr
+
+
+@pytest.mark.xfail(strict=True, reason="the drag lacks the drive on half a cell beside each side")
+def test_cubes_take_the_drive_of_all_the_fluid(tmp_path, package):
+    (tmp_path / "a.toml").write_text("""
+        grid = { size = [1, 1, 1], cells = [8, 8, 8] }
+        walls.top = "free-slip"
+        flow = { viscosity = 0.5, pressure_gradient = 1 }
+        surface = { shape = "cubes", height = 0.5, spacing = 1 }
+        initial.kind = "laminar"
+        time.end_time = 4""")
+    millrace("run", tmp_path / "a.toml", "--out", tmp_path / "out")
+    stress = package.Results(tmp_path / "out").diagnostics().wall_stress.values[-1]
+    assert stress == pytest.approx(1 - 0.5**3, rel=0.005)

@@ -1,5 +1,8 @@
 #include "case/terms/surface.hpp"
 
+#include <numbers>
+
+#include "base/portable_math.hpp"
 #include "case/map_keys.hpp"
 #include "case/terms/turbines.hpp"
 
@@ -65,6 +68,21 @@ Relief read_shape(const Section& section, const Case& c) {
   return relief;
 }
 
+// Along the lower half of its rim, about twice in each cell.
+bool cuts_ground(const Turbine& turbine, const Relief& relief, const Grid& grid) {
+  const auto [x, y, z] = turbine.position;
+  const double radius = turbine.diameter / 2, yaw = turbine.yaw * std::numbers::pi / 180;
+  const auto points = static_cast<Index>(std::ceil(turbine.diameter / grid.dz()));
+  for (Index n = -points; n <= points; ++n) {
+    const double part = static_cast<double>(n) / static_cast<double>(points);
+    const double rim = y - radius * std::sqrt(1 - part * part) - grid.y_faces.front();
+    if (rim + kRounding < relief.height_at(grid, x - part * radius * portable::sin(yaw),
+                                           z + part * radius * portable::cos(yaw)))
+      return true;
+  }
+  return false;
+}
+
 void require_fit(const Section& section, const Case& c) {
   const Grid& grid = c.grid;
   const Relief& relief = relief_of(c);
@@ -79,12 +97,9 @@ void require_fit(const Section& section, const Case& c) {
   refuse_if(c.canopy.drag != 0, "[canopy]; give that drag under [[forces]]");
   refuse_if(c.walls.bottom_velocity != InPlane{} || drives_of(c).walls[0] || c.walls.oscillation,
             "a lower wall that moves");
-  for (Index number = 1; const Turbine& turbine : Turbines::of(c)) {
-    const auto [x, y, z] = turbine.position;
-    refuse_if(
-        y - turbine.diameter / 2 + kRounding < grid.y_faces.front() + relief.height_at(grid, x, z),
-        fmt::format("turbine {}, whose disc cuts the ground; raise it", number++));
-  }
+  for (Index number = 1; const Turbine& turbine : Turbines::of(c))
+    refuse_if(cuts_ground(turbine, relief, grid),
+              fmt::format("turbine {}, whose disc cuts the ground; raise it", number++));
 }
 
 void read_surface(const Section& section, Case& c) {

@@ -33,12 +33,14 @@ std::string read_case_text(const Path& path) {
 
 CaseInput case_of_text(const Path& path, const std::string& text, std::optional<Index> workers,
                        std::optional<std::string_view> original) {
+  std::vector<MapSpan> spans;
   const std::string whole =
       with_maps(text, path.string(), [&](const std::string& given, const auto& names) {
-        return read_map_file(named_by(path, given), names);
+        return read_map_file(named_by(path, given), names, spans);
       });
   CaseInput input{path, whole, workers,
                   parse_edited_case(whole, original.value_or(text), path.string())};
+  for (const MapSpan& span : spans) require_true_tile(span, input.settings.grid);
   if (workers) override_workers(input.settings, *workers);
   return input;
 }

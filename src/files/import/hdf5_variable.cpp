@@ -1,5 +1,6 @@
 #include "files/import/hdf5_variable.hpp"
 
+#include <fcntl.h>
 #include <fmt/ranges.h>
 #include <hdf5.h>
 #include <hdf5_hl.h>
@@ -10,6 +11,8 @@
 #include <cmath>
 #include <limits>
 #include <numeric>
+#include <regex>
+#include <set>
 
 #include "base/error.hpp"
 #include "files/import/written.hpp"
@@ -106,6 +109,44 @@ hdf5::Dataset open_dataset(const hdf5::Reader& file, const std::string& name) {
 }
 
 }  // namespace
+
+hdf5::Reader open_hdf5(const Path& path) {
+  try {
+    return hdf5::Reader(path);
+  } catch (const std::runtime_error& error) {
+    std::string start(6, '\0');
+    if (const File file(path, O_RDONLY); file.size() >= std::ssize(start))
+      file.read_at(0, writable_bytes_of(std::span(start)));
+    if (start.starts_with("CDF")) fail("it is a netCDF-3 file; convert it with `nccopy -k nc4`");
+    if (start == "MATLAB") fail("it is a MATLAB file that is not HDF5; save it with -v7.3");
+    fail("it cannot be opened as an HDF5 file ({})", error.what());
+  }
+}
+
+std::optional<Index> direction_of(const std::string& name) {
+  static const std::regex words("[A-Z]?[a-z]+|[A-Z]+");
+  static const std::regex lettered(
+      "(?:[a-w]|dim|num|grid|mesh|cell|face|node|edge|cent(?:re|er)|coord|pos|axis|ind|idx|index)?"
+      "([xyz])(?:[a-z]{0,2}$|cell|face|node|edge|cent|coord|pos|axis|ind|idx|dim|grid|mid|lev|stag)"
+      "[a-z]*|(wall|normal)[a-z]*|(span)[a-z]*|(stream)[a-z]*",
+      std::regex::icase);
+  static const std::regex of_any_axis("ax(?:[ie]s)?", std::regex::icase);
+  static const std::regex across_the_stream("cross[^a-z]*stream", std::regex::icase);
+  const std::string rest = std::regex_replace(name, across_the_stream, "_cross");
+  std::set<Index> directions;
+  for (std::sregex_token_iterator word(rest.begin(), rest.end(), words), end; word != end; ++word) {
+    std::smatch found;
+    if (std::regex_match(word->first, word->second, of_any_axis) ||
+        !std::regex_match(word->first, word->second, found, lettered))
+      continue;
+    if (found[1].matched)
+      directions.insert(
+          std::string_view("yzx").find(static_cast<char>(std::tolower(*found[1].first))));
+    for (const Index direction : {0, 1, 2})
+      if (found[direction + 2].matched) directions.insert(direction);
+  }
+  return directions.size() == 1 ? std::optional(*directions.begin()) : std::nullopt;
+}
 
 std::optional<Hdf5Variable> Hdf5Variable::find(const hdf5::Reader& file, const std::string& name) {
   if (H5Lexists(file.id(), name.c_str(), H5P_DEFAULT) <= 0) return std::nullopt;

@@ -5,6 +5,13 @@
 
 namespace millrace::inline files {
 
+// Throws the cause, and how to convert a file of a kindred format.
+hdf5::Reader open_hdf5(const Path& path);
+
+// 0, 1 or 2 for a name with a word such as "y", "zface", "ix", "gridX" or "spanwise", and no word
+// for another axis. "index", "axis_0", "cross_stream" and "phony_dim_0" have none.
+std::optional<Index> direction_of(const std::string& name);
+
 class Hdf5Variable {
  public:
   // An axis of the dataset. Those of length 1 are left out: a single time, or the rows of a vector.

@@ -1,5 +1,4 @@
 // Reading a field file.
-#include <fcntl.h>
 #include <fmt/ranges.h>
 #include <hdf5.h>
 
@@ -19,19 +18,6 @@ namespace {
 // Of a cell: what coordinates may have lost by being written as text.
 constexpr double kCoarseRounding = 0.05;
 constexpr double kSingleRounding = 2e-7;
-
-hdf5::Reader open_hdf5(const Path& path) {
-  try {
-    return hdf5::Reader(path);
-  } catch (const std::runtime_error& error) {
-    std::string start(6, '\0');
-    if (const File file(path, O_RDONLY); file.size() >= std::ssize(start))
-      file.read_at(0, writable_bytes_of(std::span(start)));
-    if (start.starts_with("CDF")) fail("it is a netCDF-3 file; convert it with `nccopy -k nc4`");
-    if (start == "MATLAB") fail("it is a MATLAB file that is not HDF5; save it with -v7.3");
-    fail("it cannot be opened as an HDF5 file ({})", error.what());
-  }
-}
 
 using Positions = std::optional<std::vector<double>>;
 

@@ -2,9 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <regex>
-#include <set>
-
 #include "base/error.hpp"
 #include "base/machine.hpp"
 #include "files/import/start_formats.hpp"
@@ -16,33 +13,6 @@ namespace {
 // What each component may keep.
 constexpr Index kMostKeptBytes = Index{1} << 30;
 constexpr Index kSharesOfMemory = 16;
-
-// 0, 1 or 2 for a name with a word such as "y", "zface", "ix", "gridX" or "spanwise", and no word
-// for another axis. "index", "axis_0", "cross_stream" and "phony_dim_0" have none.
-std::optional<Index> direction_of(const std::string& name) {
-  static const std::regex words("[A-Z]?[a-z]+|[A-Z]+");
-  static const std::regex lettered(
-      "(?:[a-w]|dim|num|grid|mesh|cell|face|node|edge|cent(?:re|er)|coord|pos|axis|ind|idx|index)?"
-      "([xyz])(?:[a-z]{0,2}$|cell|face|node|edge|cent|coord|pos|axis|ind|idx|dim|grid|mid|lev|stag)"
-      "[a-z]*|(wall|normal)[a-z]*|(span)[a-z]*|(stream)[a-z]*",
-      std::regex::icase);
-  static const std::regex of_any_axis("ax(?:[ie]s)?", std::regex::icase);
-  static const std::regex across_the_stream("cross[^a-z]*stream", std::regex::icase);
-  const std::string rest = std::regex_replace(name, across_the_stream, "_cross");
-  std::set<Index> directions;
-  for (std::sregex_token_iterator word(rest.begin(), rest.end(), words), end; word != end; ++word) {
-    std::smatch found;
-    if (std::regex_match(word->first, word->second, of_any_axis) ||
-        !std::regex_match(word->first, word->second, found, lettered))
-      continue;
-    if (found[1].matched)
-      directions.insert(
-          std::string_view("yzx").find(static_cast<char>(std::tolower(*found[1].first))));
-    for (const Index direction : {0, 1, 2})
-      if (found[direction + 2].matched) directions.insert(direction);
-  }
-  return directions.size() == 1 ? std::optional(*directions.begin()) : std::nullopt;
-}
 
 std::array<Index, 3> places_by_name(const Hdf5Variable& variable) {
   std::array<Index, 3> places{-1, -1, -1};
