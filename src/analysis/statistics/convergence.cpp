@@ -331,12 +331,15 @@ class Judge {
     const std::vector<double> x = shear_stresses(means, averaged, 0).total,
                               z = shear_stresses(means, averaged, 1).total;
     double largest = 0;
-    const std::vector<double> below = fluid_below_faces(settings_);
+    const std::vector<double> of_u = fluid_below_faces(settings_, kU),
+                              of_w = fluid_below_faces(settings_, kW);
     for (Index j = 0; j <= ny; ++j) {
-      const auto departure = [&](const std::vector<double>& total) {
+      const auto departure = [&](const std::vector<double>& total,
+                                 const std::vector<double>& below) {
         return total[j] - total[0] - below[j] * (total[ny] - total[0]);
       };
-      largest = std::max(largest, norm(InPlane{departure(x), along_z ? departure(z) : 0}));
+      largest =
+          std::max(largest, norm(InPlane{departure(x, of_u), along_z ? departure(z, of_w) : 0}));
     }
     return largest / stress_.mean(kept_);
   }

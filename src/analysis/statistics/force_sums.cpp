@@ -32,11 +32,35 @@ struct ForceCells : formula::Place<hn::DFromV<typename At::Vector>> {
   const Flow& flow;
 };
 
-// One part of a force, on the fluctuations.
+// The part of a point's volume that counts as ground, as in terms::Surface. It is negative where
+// the point also stands for the fluid below its cell.
+template <class Cells>
+HWY_INLINE auto solid_share(const Ground::Component& own, const Cells& cells, Index j) {
+  const auto is_lowest = max(1 - abs(cells.mapped(own.lowest, 0) - static_cast<double>(j)), 0);
+  return cells.mapped(own.rates, j) * (1 / kRateInSolid) -
+         is_lowest * cells.mapped(own.overhangs, 0);
+}
+
+struct GroundInPlane {
+  const Ground* ground = nullptr;  // null if none reaches plane j
+  Index j = 0;
+};
+
+GroundInPlane ground_in(const terms::Terms& all, const terms::Where& where) {
+  GroundInPlane found{.j = where.j};
+  all.in_plane(terms::Surface::kBudget.place, where, [&]<class Plane>(const Plane& plane) {
+    if constexpr (std::is_same_v<Plane, terms::Surface::Plane>) found.ground = plane.ground;
+  });
+  return found;
+}
+
+// One part of a force, on the fluctuations. What falls on solid ground moves no fluid, and is no
+// part of the ground's drag, so it is left out.
 template <class Plane>
 struct ForceInPlane {
-  ForceInPlane(const Plane& given, const Flow& now, const Case& settings)
+  ForceInPlane(const Plane& given, const Flow& now, const Case& settings, GroundInPlane ground = {})
       : plane(given),
+        solid(ground),
         flow(now),
         grid(settings.grid),
         travelled(terms::distance_travelled(settings, now.time)),
@@ -46,10 +70,15 @@ struct ForceInPlane {
   HWY_INLINE typename At::Vector on(int field, At at) const {
     if (plane.weight(field) == 0) return At::all(0);
     const ForceCells<At> cells{{&grid, travelled, at.k, at.i}, at, flow};
-    return At::all(plane.weight(field)) * plane.at(cells, field).lanes;
+    const auto force = At::all(plane.weight(field)) * plane.at(cells, field).lanes;
+    if (Plane::kIsImplicit || solid.ground == nullptr) return force;
+    // The mean force on v is balanced by a pressure of its own, everywhere.
+    const auto whole = force + At::all(field == kV ? 0 : plane.on_mean(field));
+    return force - whole * solid_share(solid.ground->components.at(field), cells, solid.j).lanes;
   }
 
   Plane plane;
+  GroundInPlane solid;
   const Flow& flow;
   const Grid& grid;
   double travelled;
@@ -143,7 +172,8 @@ void force_work(const Flow& flow, const Case& settings, const terms::Terms& all,
   where.drive = flow.drive;
   all.in_plane(place, where, [&]<class Plane>(const Plane& plane) HWY_ATTR {
     if constexpr (!terms::kIsLocal<Plane>)
-      add_to(sums, total_of(ForceTerms<Plane>{{plane, flow, settings}}, flow.u, j));
+      add_to(sums, total_of(ForceTerms<Plane>{{plane, flow, settings, ground_in(all, where)}},
+                            flow.u, j));
   });
   if (j == 0) return;
   const auto from_below = [&]<class Plane>(const Plane& plane) HWY_ATTR {
@@ -157,10 +187,12 @@ void force_work(const Flow& flow, const Case& settings, const terms::Terms& all,
 
 void mean_drag(const Flow& flow, const Case& settings, const terms::Terms& all, Index j,
                bool on_wall, DragSums<>& sums) {
-  all.in_plane(where_in(flow, settings, j), [&]<class Plane>(const Plane& plane) HWY_ATTR {
+  const terms::Where where = where_in(flow, settings, j);
+  all.in_plane(where, [&]<class Plane>(const Plane& plane) HWY_ATTR {
     if constexpr (Plane::kPullsWall || Plane::kStandsInPlace)
       if (Plane::kPullsWall == on_wall)
-        add_to(sums, total_of(DragTerms<Plane>{{plane, flow, settings}}, flow.u, j));
+        add_to(sums, total_of(DragTerms<Plane>{{plane, flow, settings, ground_in(all, where)}},
+                              flow.u, j));
   });
 }
 

@@ -43,13 +43,13 @@ bool is_sheared(const Case& settings) {
 
 bool has_unsteady_mean(const Case& settings) { return !terms::traits_of(settings).steady_mean; }
 
-std::vector<double> fluid_below_faces(const Case& settings) {
+std::vector<double> fluid_below_faces(const Case& settings, int component) {
   const Grid& grid = settings.grid;
   const auto ground = ground_of(settings);
   std::vector<double> below{0};
   double solid = 0;
   for (Index j = 0; j < grid.ny(); ++j) {
-    if (ground) solid += grid.dy(j) * (1 - ground->components[kU].volume_share[j]);
+    if (ground) solid += grid.dy(j) * (1 - ground->components.at(component).volume_share[j]);
     below.push_back(grid.y_faces[j + 1] - grid.y_faces[0] - solid);
   }
   for (double& share : below) share /= height_of(grid) - solid;

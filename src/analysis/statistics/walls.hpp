@@ -42,8 +42,8 @@ bool is_sheared(const Case& settings);
 bool has_unsteady_mean(const Case& settings);
 
 // For each face, the share of the fluid that lies below it. A steady total stress is linear in
-// that.
-std::vector<double> fluid_below_faces(const Case& settings);
+// that. The points of u and of w may see different shares.
+std::vector<double> fluid_below_faces(const Case& settings, int component);
 
 // Means over time, at each height, along x and z.
 struct MeanMomentum {

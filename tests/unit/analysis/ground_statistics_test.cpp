@@ -4,23 +4,27 @@
 namespace millrace {
 namespace {
 
-// Of a steady flow, in which all that the maps stir up counts as a fluctuation.
-Case steady(std::string_view tables) {
+// Of a steady flow, in which all that the maps stir up counts as a fluctuation. The path "a" has
+// every map, "bars" has those as ground, and any other has the map of its own name.
+Case steady(std::string_view tables, std::string_view drive = "pressure_gradient = 1") {
   const std::vector<float> values{0.1F, 0.3F, 0.4F, 0.2F, 0, 0.1F, 0.2F, 0.1F};
-  const auto read = [&](const std::string&, std::span<const std::string_view> names) {
+  const auto read = [&](const std::string& path, std::span<const std::string_view> names) {
     NamedMaps maps;
+    if (path == "bars")
+      maps["height"] = CellMap({{0, 1}, {0, 1}, {0, 4}}, std::vector{0.F, 0.5F, 0.F, 0.F});
     for (const std::string_view name : names)
-      maps[std::string(name)] = CellMap({{0, 1}, {0, 2}, {0, 4}}, values);
+      if (path == "a" || path == name)
+        maps[std::string(name)] = CellMap({{0, 1}, {0, 2}, {0, 4}}, values);
     return maps;
   };
   const std::string text = fmt::format(R"(
     grid = {{ size = [4, 1, 4], cells = [8, 12, 4], stretch = 1 }}
     walls.top = "free-slip"
-    flow = {{ viscosity = 0.2, pressure_gradient = 1, frame_velocity = 0 }}
+    flow = {{ viscosity = 0.2, {}, frame_velocity = 0 }}
     time = {{ steps = 1, dt = 0.04 }}
     statistics.start_time = 36
     {})",
-                                       tables);
+                                       drive, tables);
   return parse_case(with_maps(text, "steady.toml", read), "steady.toml");
 }
 
@@ -50,14 +54,34 @@ TEST(SolidGround, TakesTheDriveOfTheFluidAndHasAveragesOverThatAlone) {
   const Case settings = steady("surface.path = 'a'");
   const Statistics statistics = statistics_of(settings);
   EXPECT_NEAR(values(statistics, "walls/stress_x")[0], 1 - 0.175, 1e-4);
-  // The seepage leaves errors in proportion to the step.
-  EXPECT_LT(statistics.convergence().stress_balance_error.value(), 5e-3);
-  expect_closed(statistics, "budgets/k/", "surface", 0.03);
+  // The seepage leaves errors that vanish with the step.
+  EXPECT_LT(statistics.convergence().stress_balance_error.value(), 1e-3);
+  expect_closed(statistics, "budgets/k/", "surface", 3e-3);
   const double share = values(statistics, "fluid/share")[3];
   ASSERT_LT(share, 1);
   EXPECT_DOUBLE_EQ(share * values(statistics, "fluid/u_mean")[3], values(statistics, "u_mean")[3]);
   EXPECT_TRUE(std::isnan(values(statistics, "moments/pp")[3]));
   EXPECT_TRUE(std::isnan(values(statistics, "walls/roughness_function")[0]));
+}
+
+TEST(SolidGround, AForceCountsOnlyInTheFluid) {
+  const Statistics statistics =
+      statistics_of(steady("surface.path = 'a'\nforces = [{ path = 'force_x' }]"));
+  EXPECT_LT(statistics.convergence().stress_balance_error.value(), 1e-3);
+  expect_closed(statistics, "budgets/k/", "surface", 3e-3);
+}
+
+TEST(SolidGround, TheBudgetClosesUnderAGeostrophicWind) {
+  expect_closed(statistics_of(steady("surface.path = 'a'",
+                                     "geostrophic_wind = [1, 0], rotation = [0, 1, 0]")),
+                "budgets/k/", "surface", 3e-3);
+}
+
+// More of the points of u than of w lie in these bars.
+TEST(SolidGround, TheStressAlongZBalancesTheFluidThatWSees) {
+  const Statistics statistics = statistics_of(
+      steady("surface.path = 'bars'", "geostrophic_wind = [1, 0], rotation = [0, 0.05, 0]"));
+  EXPECT_LT(statistics.convergence().stress_balance_error.value(), 3e-3);
 }
 
 // A turbulent start follows the law of the wall, from the ground's mean height.
