@@ -6,13 +6,16 @@ import json
 import math
 import warnings
 from collections.abc import Iterable
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from .program import StrPath
 from .results import Results
 
 if TYPE_CHECKING:
     import xarray as xr
+
+TABLES_OF_FLOW = ("grid", "walls", "flow", "scalars", "canopy", "sponge", "turbines", "surface",
+                  "forces")
 
 
 def open_ensemble(members: Iterable[Results | StrPath]) -> xr.Dataset:
@@ -26,7 +29,7 @@ def open_ensemble(members: Iterable[Results | StrPath]) -> xr.Dataset:
     results = [each if isinstance(each, Results) else Results(each) for each in members]
     if len(results) < 2:
         raise ValueError("an ensemble needs at least two folders of results")
-    warn_of_shared_starts(results)
+    warn_of_unfit_members([each.summary() for each in results])
     tables = [each.diagnostics() for each in results]
     times = tables[0].time.values
     for table in tables:
@@ -43,12 +46,21 @@ def open_ensemble(members: Iterable[Results | StrPath]) -> xr.Dataset:
     return mean
 
 
-def warn_of_shared_starts(results: list[Results]) -> None:
-    starts = [
-        json.dumps([summary.get("parent"), *map(initial.get, ("path", "job", "step", "time"))])
-        for summary in (each.summary() for each in results)
-        if (initial := summary["settings"]["initial"])["kind"] in ("file", "job")]
-    if len(set(starts)) < len(starts):
+def start_of(summary: dict[str, Any]) -> str:
+    initial = summary["settings"]["initial"]
+    is_stored = initial["kind"] in ("file", "job")
+    keys = ("path", "job", "step", "time") if is_stored else ("kind", "seed")
+    return json.dumps([summary.get("parent"), *map(initial.get, keys)])
+
+
+def warn_of_unfit_members(summaries: list[dict[str, Any]]) -> None:
+    first, *others = (each["settings"] for each in summaries)
+    unlike = [name for name in TABLES_OF_FLOW
+              if any(other.get(name) != first.get(name) for other in others)]
+    if unlike:
+        warnings.warn(f"the members differ in [{'], ['.join(unlike)}], so they are not "
+                      "realisations of one flow", stacklevel=3)
+    if len(set(map(start_of, summaries))) < len(summaries):
         warnings.warn("some members start from the same field. They take a while to part, even "
                       "with different seeds, and until then the errors are far too small. Start "
                       "each from another snapshot", stacklevel=3)

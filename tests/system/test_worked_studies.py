@@ -69,3 +69,15 @@ def test_the_example_hedge_is_accepted(case, tmp_path):
     file = case(grid={"size": [6.0, 2.0, 3.0], "cells": [96, 48, 96]},
                 forces=[{"path": "hedge.h5"}])
     assert "96 x 48 x 96" in millrace("plan", file).stdout
+
+
+def test_an_ensemble_warns_of_one_seed_twice_and_of_different_flows(case, tmp_path, package):
+    folders = [tmp_path / name for name in ("1", "2")]
+    for seed, folder in enumerate(folders, 1):
+        millrace("run", case(time={"steps": 2}, initial={"seed": seed}, surface={
+            "shape": "sinusoid", "height": 0.1 * seed, "spacing": 0}), "--out", folder)
+    with pytest.warns(UserWarning, match="the same field"):
+        package.open_ensemble(folders[:1] * 2)
+    with pytest.warns(UserWarning, match=r"differ in .*\[surface\]") as warned:
+        package.open_ensemble(folders)
+    assert not any("the same field" in str(each.message) for each in warned)
