@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import shutil
 import subprocess
 import threading
@@ -13,6 +14,7 @@ import h5py
 import numpy as np
 import pytest
 
+from builds import with_sick_disks
 from cluster import background, read_rows, wait_until
 from relay import Hangup, relayed
 
@@ -195,6 +197,26 @@ def test_a_field_that_is_sent_by_parts_makes_one_job_once_it_is_whole(cluster, c
         cluster.wait_for(each)
         cluster.export(each, tmp_path / each)
     assert read_rows(tmp_path / job) == read_rows(tmp_path / whole)
+
+
+def test_a_repeated_part_keeps_the_upload_open_while_it_reads_what_it_sent(case, relay, tmp_path):
+    (tmp_path / "storage").mkdir()
+    write_large_start(tmp_path / "storage/start.h5", 0)
+    path = case(initial={"kind": "file", "path": "storage/start.h5"})
+    part = "submit", path, "--request-id", "large", "--part", "2/4"
+
+    # The file cannot be read from the upload's opening until the leader hears of it again.
+    def hook(request, forward):
+        if request == "/v1/uploads" and stalls:
+            stalls.pop(0)(tmp_path / "hangs")
+        return forward()
+
+    stalls = []
+    with relay(hook) as user:
+        user.command(*part)
+        stalls += [Path.touch, Path.unlink]
+        again = user.command(*part, env=os.environ | with_sick_disks(tmp_path), timeout=180)
+    assert not stalls and "waits for its other parts: 1, 3, 4\n" in again.stderr
 
 
 @pytest.mark.parametrize("lost", [1, 4])

@@ -159,9 +159,9 @@ class FieldSender {
 
   // The leader has the last word, since a slab that it took may be lost while the others are sent.
   Uploaded send() {
-    if (own_.contains(0)) check();
+    if (own_.contains(0)) keep_open_during(options_.check);
     Json begun = open(true);
-    if (!has_same_slabs(begun)) {
+    if (!keep_open_during([&] { return has_same_slabs(begun); })) {
       if (options_.part)
         throw BadInput("this part has been sent with other values; give all a new --request-id");
       upload_.clear();
@@ -190,10 +190,12 @@ class FieldSender {
     return velocity_over(slabs_[number], *field_.arrays, names_, reading_);
   }
 
-  void check() {
-    std::future<void> checked = std::async(std::launch::async, options_.check);
-    while (checked.wait_for(kKeepOpenPause) != std::future_status::ready) open();
-    checked.get();
+  // Reading a large file can take longer than the leader keeps an idle upload.
+  template <class Reading>
+  std::invoke_result_t<Reading> keep_open_during(const Reading& reading) {
+    auto result = std::async(std::launch::async, reading);
+    while (result.wait_for(kKeepOpenPause) != std::future_status::ready) open();
+    return result.get();
   }
 
   Json open(bool wants_checksums = false) {
