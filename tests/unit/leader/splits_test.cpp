@@ -92,6 +92,20 @@ TEST_F(Splits, GiveBackAllWhenTheSameCopyIsRestoredAgain) {
   expect_all_back();
 }
 
+TEST_F(Splits, LogNoAttemptThatDoesNotStart) {
+  start(30);
+  world_.ask("pause", job_);
+  world_.run_until(job_, "paused", 300);
+  world_.ask("resume", job_);
+  join_all();
+  world_.notes.clear();
+  restore();
+  world_.run_for(10);
+  ASSERT_FALSE(world_.notes.empty());
+  for (const std::string& note : world_.notes)
+    EXPECT_EQ(note.find("attempt 1 starts"), std::string::npos) << note;
+}
+
 TEST_F(Splits, AreAwaitedWhileAllThatHaveTheJoinedShardsAreOff) {
   for (Index more = 0; more < 100; ++more) world_.machines.add();
   start(6, 1);

@@ -54,7 +54,8 @@ void tell_changes(Cluster& cluster, Job& job, const JobRecord& before) {
   const bool has_ended = was.life.is_live() && (!is.life.is_live() || is.attempt != was.attempt);
   if (has_ended)
     tell(cluster, job, "attempt", fmt::format("attempt {} ended: {}", was.attempt, is.cause));
-  if (is.attempt != was.attempt && after.attempt) tell(cluster, job, "attempt", start_text(after));
+  if (is.attempt != was.attempt && is.life.is_live())
+    tell(cluster, job, "attempt", start_text(after));
   const std::string& reason = is.life.reason();
   const JobState state = is.life.shown_state();
   const bool has_new_reason = reason != was.life.reason() && !reason.empty() && reason != is.cause;
