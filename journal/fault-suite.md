@@ -321,9 +321,11 @@ Of those five failures, three were exports that did not wait for a rebuild: two 
 The others were a `pause` that asked for machines, when only a rebuild was awaited. "Wait for a rebuild in export, archive, pack and pause"
 mended both. The same seeds, with three of the four faults each, then kept every promise.
 
-`weak_saves_are_lost` is not among the fixed rounds of `test_faults.py`, because it failed its one run there, and the cause is open. An export
+`weak_saves_are_lost` failed its first run among the fixed rounds of `test_faults.py`. An export
 was waiting within a field for eight holders that were down. It gave up when another came back empty, as those eight were returning
-(`interrupted_exports_wait_and_leave_whole_files`). Run it with `--only weak_saves_are_lost --recipes frequent,records,elastic`.
+(`interrupted_exports_wait_and_leave_whole_files`). That is [mended](bugs/export-gives-up-within-a-field.md).
+Three later runs on two cores took 129 to 135 s each. The fault waits for a job on three workers or fewer, and with this seed that is the
+sixth. It came after about 32 s of the 180 allowed. With four clusters and a compiler on the same two cores, it came too late.
 
 Seed 8501 first lost a save, and the suite was at fault. `sick_disk.c` took the first `/storage/` in a path for the worker's, and the campaign's
 own folder had that name. So no disk died, and six sound ones were wiped. It now takes the last.

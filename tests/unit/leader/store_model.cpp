@@ -102,7 +102,9 @@ void Store::apply(const Batch& batch) {
               "{} has got other contents", record.manifest.id.text());
     if (record.kept) kept.insert(record.manifest.id);
     // Restored records lack the later rows of a joined dataset that they take up only to split it.
-    const bool is_to_be_split = record.first_part && record.replaces.empty() && !record.kept;
+    const bool is_to_be_split = record.first_part && record.replaces.empty();
+    require(!(is_to_be_split && record.kept), "{} is kept, though it was only to be split",
+            record.manifest.id.text());
     check_commit(*this, manifests[key] = record.manifest, old.empty() && !is_to_be_split,
                  !record.user.empty());
   }
