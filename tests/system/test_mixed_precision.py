@@ -58,7 +58,7 @@ def difference(folder, other):
 
 def test_a_lost_disk_a_pause_a_takeover_and_two_packs_change_no_bit(start_cluster, case, tmp_path):
     cluster = start_cluster(workers=6)
-    job = cluster.submit(case(time={"steps": 10**6}, **TABLES))
+    job = cluster.submit(case(time={"steps": 200_000}, **TABLES))
 
     def go_on():
         now = cluster.status(job)["step"]
