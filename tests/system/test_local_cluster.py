@@ -32,7 +32,9 @@ def test_a_local_cluster_listens_on_loopback_only(start_cluster):
     for link in Path("/proc").glob("[0-9]*/fd"):
         with contextlib.suppress(OSError):
             if os.getpgid(int(link.parent.name)) in groups:
-                sockets |= {os.readlink(entry) for entry in link.iterdir()}
+                for entry in link.iterdir():
+                    with contextlib.suppress(FileNotFoundError):  # closed since it was listed
+                        sockets.add(os.readlink(entry))
     lines = [
         line.split()
         for table in Path("/proc/net").glob("tcp*")
