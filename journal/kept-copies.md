@@ -119,6 +119,9 @@ yet read back, which adds a read and a checksum of each byte.
 So a copy takes 3 ns of a core for each byte, or 5 ns with S3. For a shard of 0.5 GB that is under 0.1% of an hour. The rates of
 stepping are mostly noise. The worst against the best is a loss of 6.4 s, or 0.2% of an hour.
 
+With reading back, three copies of a finished job's 189 MB to a folder took the workers 0.88 to 0.90 s of processor time, or 4.7 ns a byte. That is 0.07% of an
+hour for such a shard. S3, and the rate of stepping, were not measured again.
+
 ## Tried once, beside the tests
 
 With a copy each second, the leader of three was frozen six times for 10 s, each time within 80 ms of a copy's beginning. In 1,405

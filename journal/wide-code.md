@@ -79,3 +79,8 @@ A large manifest is stored as a flat table, and the index by worker is two array
 | Packing | 0.37 s | 0.034 s |
 | Loading, in a new leader | 0.62 s | 0.07 s |
 | Planning the repairs of a crash, in four datasets | 0.07 s | 0.18 s |
+
+A repair still stores its whole manifest, at most once in 2 s. Storing only the changed shards would need a second record that must agree with the first through damage and backups,
+to save 0.03 s. That was not built.
+
+Once by hand, a save of 66 shards on 75 real workers lost two of its five racks and the leader at once. It exported the same bytes, and survived six workers again 14 s later.

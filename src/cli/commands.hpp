@@ -15,6 +15,7 @@ Command bench_command();
 Command bench_exchange_command();
 Command calibrate_command();
 Command keep_command();
+Command rekey_command();
 Command solver_command();
 Command plan_command();
 Command submit_command();

@@ -1,4 +1,4 @@
-// Where a node listens, and the secret by which nodes know each other.
+// Where a node listens.
 #pragma once
 
 #include <netinet/in.h>
@@ -23,11 +23,6 @@ struct Address {
 };
 
 MILLRACE_HAS_JSON(Address);  // as "host:port"
-
-// Every connection between nodes opens with each side proving that it holds this.
-struct ClusterKey {
-  std::string secret;
-};
 
 // A listening TCP socket that can be bound again at once after a crash. Port 0 takes a free one.
 Descriptor listen_on(const Address& address);

@@ -38,7 +38,7 @@ Secret keyed_digest(ByteView key, ByteView text) {
 
 Handshake Handshake::caller(ClusterKey key, const Purpose& purpose) {
   Handshake handshake(std::move(key), Stage::calling);
-  handshake.opening_ = {kProtocol, {}, purpose};
+  handshake.opening_ = {kProtocol, {}, purpose, handshake.key_.ring().generation()};
   randomise(handshake.opening_.nonce);
   return handshake;
 }
@@ -92,7 +92,7 @@ Handshake::Proof Handshake::proof_by(std::string_view role) const {
   Bytes transcript;
   for (const ByteView part : {bytes_of(role), view(opening_), view(answer_.nonce)})
     transcript.insert(transcript.end(), part.begin(), part.end());
-  return keyed_digest(bytes_of(key_.secret), transcript);
+  return keyed_digest(bytes_of(key_.ring().secret(opening_.generation)), transcript);
 }
 
 void Handshake::verify(const Proof& proof, std::string_view role) const {

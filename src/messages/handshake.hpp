@@ -1,7 +1,7 @@
 // How two solvers prove to each other that they hold the cluster's key, and agree on secrets for
 // their connection. It does no I/O.
 //
-//   caller:   version, nonce, purpose
+//   caller:   version, nonce, purpose, the key's generation
 //   answerer: nonce, HMAC(key, "answerer", all of the above)
 //   caller:   HMAC(key, "caller", the same)
 //
@@ -12,6 +12,7 @@
 #include <stdexcept>
 
 #include "messages/address.hpp"
+#include "messages/cluster_key.hpp"
 
 namespace millrace::inline messages {
 
@@ -65,6 +66,7 @@ class Handshake {
     std::array<char, 8> protocol;
     Nonce nonce;
     Purpose purpose;
+    Index generation;
   };
   struct Answer {
     Nonce nonce;

@@ -73,6 +73,8 @@ class BlockingLink {
     return tls_.identity() == kNodeIdentity ? nullptr : &tls_.identity();
   }
 
+  Index generation() const { return tls_.generation(); }
+
   void send(ByteView frame);
   // Reuses the capacity of `frame`.
   void receive(Bytes& frame, Index largest = kLargestFrame);

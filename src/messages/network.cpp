@@ -19,8 +19,11 @@ class SocketLink final : public Link,
                          private FrameReader::Receiver,
                          public std::enable_shared_from_this<SocketLink> {
  public:
-  explicit SocketLink(std::shared_ptr<asio::io_context> context)
-      : context_(std::move(context)), socket_(*context_), linger_(*context_) {}
+  SocketLink(std::shared_ptr<asio::io_context> context, ClusterKey key)
+      : context_(std::move(context)),
+        key_(std::move(key)),
+        socket_(*context_),
+        linger_(*context_) {}
 
   void start(Handlers handlers) override {
     on_thread([this, handlers = std::move(handlers)]() mutable {
@@ -50,8 +53,9 @@ class SocketLink final : public Link,
 
   // The rest is for the network's thread.
 
-  void attach(Socket socket, std::optional<TlsSession> tls = {}) {
+  void attach(Socket socket, std::optional<TlsSession> tls, bool is_caller = false) {
     if (ended_) return;
+    is_caller_ = is_caller;
     tls_ = std::move(tls);
     socket_ = std::move(socket);
     if (handlers_ || why_closed_) read();
@@ -150,8 +154,17 @@ class SocketLink final : public Link,
     }
   }
 
+  // A caller gives up an old key a stage before it is refused, so that a leader need not lose all
+  // its links at once.
+  void require_valid_key() const {
+    const Index generation = tls_->generation();
+    if (is_caller_ ? generation < key_.ring().generation() : key_.has_dropped(generation))
+      throw LinkError("its key has been replaced");
+  }
+
   void decrypt() {
     try {
+      require_valid_key();
       for (;;) {
         const auto [unfilled, staging] = reader_.space();
         const Index count = tls_->decrypt(unfilled.empty() ? staging : unfilled);
@@ -165,6 +178,7 @@ class SocketLink final : public Link,
 
   // A short frame and its header make one record.
   Bytes encrypted(std::vector<Outgoing>& frames) {
+    require_valid_key();
     Bytes plain, secret;
     for (Outgoing& frame : frames)
       for (const ByteView part : {ByteView(frame.header.bytes()), ByteView(frame.contents)})
@@ -221,6 +235,7 @@ class SocketLink final : public Link,
   }
 
   std::shared_ptr<asio::io_context> context_;
+  ClusterKey key_;
   Socket socket_;
   asio::steady_timer linger_;
   FrameReader reader_{*this, kLargestFrame, kStagingBytes};
@@ -231,6 +246,7 @@ class SocketLink final : public Link,
   std::vector<Outgoing> writing_;
   std::optional<Handlers> handlers_;
   std::optional<std::string> why_closed_;
+  bool is_caller_ = false;
   bool ended_ = false;
 
   std::mutex mutex_;
@@ -243,12 +259,12 @@ class SocketLink final : public Link,
 }  // namespace
 
 struct Network::State {
-  explicit State(ClusterKey key) : switchboard(std::move(key)) {}
+  explicit State(ClusterKey given) : key(std::move(given)), switchboard(key) {}
 
   // Makes a link, and has the thread run `set_up` on it.
   template <class SetUp>
   std::shared_ptr<SocketLink> open(SetUp set_up) {
-    auto link = std::make_shared<SocketLink>(switchboard.context());
+    auto link = std::make_shared<SocketLink>(switchboard.context(), key);
     asio::post(*switchboard.context(), [this, link, set_up = std::move(set_up)]() mutable {
       if (stopped) return link->dismiss();
       remember(link);
@@ -265,6 +281,7 @@ struct Network::State {
     links.push_back(link);
   }
 
+  ClusterKey key;
   Switchboard switchboard;
   std::vector<std::weak_ptr<SocketLink>> links;
   bool stopped = false;
@@ -285,7 +302,7 @@ void Network::accept(Descriptor listener, std::function<void(std::shared_ptr<Lin
   const auto take = [&state, on_link = std::move(on_link)](Socket socket,
                                                            std::optional<TlsSession> tls,
                                                            const std::string& /*error*/) {
-    auto link = std::make_shared<SocketLink>(state.switchboard.context());
+    auto link = std::make_shared<SocketLink>(state.switchboard.context(), state.key);
     state.remember(link);
     link->attach(std::move(socket), std::move(tls));
     on_link(std::move(link));
@@ -299,7 +316,7 @@ std::shared_ptr<Link> Network::connect(const Address& address, Seconds timeout) 
   return state_->open([=, this](const std::shared_ptr<SocketLink>& link) {
     const auto done = [link](Socket socket, std::optional<TlsSession> tls,
                              const std::string& error) {
-      error.empty() ? link->attach(std::move(socket), std::move(tls)) : link->end(error);
+      error.empty() ? link->attach(std::move(socket), std::move(tls), true) : link->end(error);
     };
     state_->switchboard.call_with_tls(address, timeout, done);
   });

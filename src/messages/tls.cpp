@@ -3,10 +3,14 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <charconv>
+
 #include "base/json.hpp"
 
 namespace millrace::inline messages {
 namespace {
+
+constexpr std::string_view kOfGeneration = " key ";
 
 void require(bool succeeded) {
   if (succeeded) return;
@@ -46,9 +50,18 @@ unsigned copy_secret(const TlsKey& key, unsigned char* into, unsigned room) {
 
 MILLRACE_JSON(TlsKey, identity, secret)
 
+std::string derive_secret(const std::string& secret, const std::string& identity) {
+  return to_hex(keyed_digest(bytes_of(secret), bytes_of("millrace tls 1 " + identity)));
+}
+
+TlsKey derive_key(const KeyRing& ring, Index generation, std::string identity) {
+  if (generation > 0) identity += fmt::format("{}{}", kOfGeneration, generation);
+  return {identity, derive_secret(ring.secret(generation), identity)};
+}
+
 TlsKey derive_key(const ClusterKey& key, std::string identity) {
-  const std::string text = "millrace tls 1 " + identity;
-  return {std::move(identity), to_hex(keyed_digest(bytes_of(key.secret), bytes_of(text)))};
+  const KeyRing ring = key.ring();
+  return derive_key(ring, ring.generation(), std::move(identity));
 }
 
 struct TlsSession::State {
@@ -70,11 +83,23 @@ struct TlsSession::State {
   static unsigned find_key(SSL* ssl, const char* identity, unsigned char* secret, unsigned room) {
     State& state = *static_cast<State*>(SSL_get_app_data(ssl));
     try {
-      state.key = derive_key(state.cluster_key, identity);
+      state.split(identity);
+      state.key = derive_key(state.cluster_key.ring(), state.generation, state.identity);
+    } catch (const AnotherKey&) {
+      // The caller then gets the alert for a wrong key, and can say so.
+      state.key.secret = to_hex(random_bytes(32));
     } catch (const std::exception&) {
       return 0;
     }
     return copy_secret(state.key, secret, room);
+  }
+
+  void split(std::string_view named) {
+    identity = named.substr(0, named.rfind(kOfGeneration));
+    generation = 0;
+    if (identity.size() < named.size())
+      std::from_chars(named.data() + identity.size() + kOfGeneration.size(),
+                      named.data() + named.size(), generation);
   }
 
   // Whether the call that returned `result` did its work.
@@ -86,6 +111,9 @@ struct TlsSession::State {
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl{SSL_new(shared_context()), &SSL_free};
   TlsKey key;
   ClusterKey cluster_key;
+  // The two parts of the key's identity.
+  std::string identity;
+  Index generation = 0;
 };
 
 TlsSession::TlsSession(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -95,6 +123,7 @@ TlsSession::~TlsSession() = default;
 
 TlsSession TlsSession::caller(TlsKey key) {
   auto state = std::make_unique<State>();
+  state->split(key.identity);
   state->key = std::move(key);
   SSL_set_psk_client_callback(state->ssl.get(), State::offer_key);
   // No authority is trusted, so a peer that offers a certificate in place of the key is refused.
@@ -116,7 +145,8 @@ bool TlsSession::greet() {
   return state_->is_done(SSL_do_handshake(state_->ssl.get()));
 }
 
-const std::string& TlsSession::identity() const { return state_->key.identity; }
+const std::string& TlsSession::identity() const { return state_->identity; }
+Index TlsSession::generation() const { return state_->generation; }
 
 void TlsSession::encrypt(ByteView plain) {
   std::size_t count = 0;

@@ -19,6 +19,10 @@ struct TlsKey {
 
 MILLRACE_HAS_JSON(TlsKey);
 
+std::string derive_secret(const std::string& secret, const std::string& identity);
+// The identity that it gives also names the generation, unless that is 0.
+TlsKey derive_key(const KeyRing& ring, Index generation, std::string identity);
+// From the key that it calls with.
 TlsKey derive_key(const ClusterKey& key, std::string identity);
 
 // Keys with other identities are handed to clients, and must not make them nodes.
@@ -39,6 +43,7 @@ class TlsSession {
   bool greet();
   // Of the key that both sides have proved to hold, once `greet` has been true.
   const std::string& identity() const;
+  Index generation() const;
 
   void encrypt(ByteView plain);
   // Returns how many bytes it put into `plain`, or 0 if it wants more input.

@@ -14,6 +14,7 @@
 #include "grid/grid.hpp"
 #include "grid/view.hpp"
 #include "messages/address.hpp"
+#include "messages/cluster_key.hpp"
 #include "saving/interned.hpp"
 
 namespace millrace::inline saving {

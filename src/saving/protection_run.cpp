@@ -325,8 +325,6 @@ class ProtectionRun {
       holder.is_sound = reply.outcome == StorageOutcome::done;
       holder.chunks = holder.copy.with_list(reply.lists_sums).chunks();
       holder.digest = reply.digest;
-      // A keeper of an earlier release is ready for chunks even when it is only asked to check.
-      if (!holder.is_sound && task_.only_checks) throw BadCopy(reply.damage);
     } catch (const StorageRefusal& refusal) {
       take_damage(refusal.reply);
       throw;

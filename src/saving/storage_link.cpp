@@ -10,9 +10,10 @@
 namespace millrace::inline saving::storage {
 
 MILLRACE_JSON_ENUM(StorageVerb, {StorageVerb::read, "read"}, {StorageVerb::store, "store"},
-                   {StorageVerb::protect, "protect"}, {StorageVerb::deliver, "deliver"})
+                   {StorageVerb::protect, "protect"}, {StorageVerb::deliver, "deliver"},
+                   {StorageVerb::rekey, "rekey"})
 MILLRACE_JSON(StorageRequest, verb, copy, runs, task, addressee, is_committed, only_checks,
-              is_known_bad, delivery)
+              is_known_bad, ring, delivery)
 MILLRACE_JSON_ENUM(StorageOutcome, {StorageOutcome::working, "working"},
                    {StorageOutcome::ready, "ready"}, {StorageOutcome::done, "done"},
                    {StorageOutcome::failed, "failed"})
@@ -61,6 +62,7 @@ void send(BlockingLink& link, const StorageReply& reply) { link.send(sealed(repl
 
 StorageRequest parse_storage_request(ByteView frame) {
   auto request = unsealed(frame).get<StorageRequest>();
+  if (request.verb == StorageVerb::rekey) return request;
   request.copy.validate();
   Index end = 0;
   for (const Range& run : request.runs) {

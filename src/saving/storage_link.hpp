@@ -6,6 +6,7 @@
 //             then `done` once they are durable.
 //   protect   reply `done` once the task has succeeded.
 //   deliver   reply at once: `ready` while it is under way, and then `done` with a digest.
+//   rekey     reply `done` once node.key has that ring, or a later one. It names no copy.
 //
 // Any reply may be `failed` instead. Any number of `working` replies may come first, to show life.
 // `ready` and `failed` both tell of any damage that the keeper has found.
@@ -30,7 +31,7 @@ inline constexpr Index kChunksInFrame = 16;
 // Of any frame that a client may send.
 inline constexpr Index kLargestClientFrame = kChunksInFrame * kChunkBytes;
 
-enum class StorageVerb { read, store, protect, deliver };
+enum class StorageVerb { read, store, protect, deliver, rekey };
 
 struct StorageRequest {
   StorageVerb verb = StorageVerb::read;
@@ -45,6 +46,7 @@ struct StorageRequest {
   bool is_known_bad = false;  // it has just been found bad, so the keeper does not check it
 
   std::optional<Delivery> delivery;
+  std::optional<KeyRing> ring;
 };
 
 enum class StorageOutcome { working, ready, done, failed };

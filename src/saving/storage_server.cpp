@@ -29,18 +29,22 @@ class Conversation {
  public:
   Conversation(BlockingLink link, const NodeName& name, Store& store,
                const StorageServer::Protect& protect, Courier& courier,
-               const HonouredRights& rights, std::stop_source stop)
+               const HonouredRights& rights, const ClusterKey& key, std::stop_source stop)
       : link_(std::move(link)),
         name_(name),
         store_(store),
         protect_(protect),
         courier_(courier),
         rights_(rights),
+        key_(key),
         stop_(std::move(stop)) {
     if (is_client()) lower_link_priority(link_);
   }
 
-  void await_request() { link_.receive(frame_, is_client() ? kLargestClientFrame : kLargestFrame); }
+  void await_request() {
+    link_.receive(frame_, is_client() ? kLargestClientFrame : kLargestFrame);
+    if (key_.has_dropped(link_.generation())) throw AnotherKey();
+  }
 
   void answer() {
     try {
@@ -49,6 +53,7 @@ class Conversation {
       if (!request.addressee.empty() && request.addressee != name_)
         fail("its address leads to {}; give each worker a --host that the others can reach", name_);
       if (is_client()) require_right(*link_.identity(), request, unix_seconds(), rights_);
+      if (request.verb == StorageVerb::rekey) return rekey(request.ring.value());
       const Store::Use use(store_, request.copy.shard.dataset, stop_);
       last_sign_ = monotonic_seconds();
       switch (request.verb) {
@@ -60,6 +65,8 @@ class Conversation {
           return protect(*request.task);
         case StorageVerb::deliver:
           return send(link_, courier_.ask(request.delivery.value()));
+        case StorageVerb::rekey:
+          break;
       }
     } catch (const LinkError&) {
       throw;
@@ -78,6 +85,11 @@ class Conversation {
     if (monotonic_seconds() - last_sign_ < kSignOfLifeInterval.count()) return;
     send(link_, StorageReply{StorageOutcome::working});
     last_sign_ = monotonic_seconds();
+  }
+
+  void rekey(const KeyRing& ring) {
+    key_.advance_to(ring);
+    send(link_, StorageReply{StorageOutcome::done});
   }
 
   void read(const Copy& copy, std::span<const Range> runs) {
@@ -186,6 +198,7 @@ class Conversation {
   const StorageServer::Protect& protect_;
   Courier& courier_;
   const HonouredRights& rights_;
+  const ClusterKey& key_;
   std::stop_source stop_;
   Bytes frame_;
   double last_sign_ = 0;
@@ -213,7 +226,7 @@ class StorageServer::Session {
       Conversation conversation(BlockingLink::accepted(std::move(socket), server.key_,
                                                        kSessionPatience, stop_.get_token()),
                                 server.name_, server.store_, server.protect_, server.courier_,
-                                server.rights_, stop_);
+                                server.rights_, server.key_, stop_);
       for (;;) {
         conversation.await_request();
         idle_since_ = kBusy;

@@ -69,12 +69,12 @@ void Store::claim_disk(const ClusterKey& key) {
   const std::string stored = std::filesystem::exists(path) ? read_file(path) : "";
   disk_id_ = stored.substr(0, stored.find('\n'));
   const std::optional<std::uint64_t> owner = cluster_in(stored.substr(stored.find('\n') + 1));
-  const std::uint64_t ours = checksum(bytes_of(key.secret));
+  const std::uint64_t ours = key.ring().cluster;
   if (owner == ours) return;
   if (owner && !held_.empty())
     fail<BadInput>(
         "{} holds the saves of a cluster with another node.key; give this worker a folder of its "
-        "own, or remove that one. If only the key has changed, delete the second line of {}",
+        "own, or remove that one. If the key was changed by hand, delete the second line of {}",
         folder_.string(), path.string());
   if (disk_id_.empty()) disk_id_ = to_hex(random_bytes(8));
   write_file_durably(path, bytes_of(disk_id_ + '\n' + cluster_line(ours)));

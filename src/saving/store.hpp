@@ -20,7 +20,7 @@ namespace millrace::inline saving::storage {
 // Thread-safe. Only its constructor and its own thread touch the disk.
 class Store {
  public:
-  // Throws BadInput if the folder holds datasets that were stored under another key.
+  // Throws BadInput if the folder holds another cluster's datasets.
   Store(Path folder, const ClusterKey& key);
 
   // While this lives, the dataset's removal stops `work`. Throws if it has been removed.

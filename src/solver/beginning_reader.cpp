@@ -13,8 +13,8 @@ constexpr Index kLeastValuesEach = Index{1} << 17;
 
 BeginningReader::BeginningReader(const Manifest& manifest, const SolverLaunch& launch) {
   for (Index count = 0; count < kReaders; ++count)
-    readers_.emplace_back(manifest, launch.assignment.directory, ClusterKey{launch.key},
-                          launch.node, launch.storage_folder);
+    readers_.emplace_back(manifest, launch.assignment.directory, launch.key, launch.node,
+                          launch.storage_folder);
 }
 
 void BeginningReader::read(std::string_view name, const View& into) {

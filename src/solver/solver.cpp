@@ -52,7 +52,7 @@ void run_solver(Descriptor worker_socket, Descriptor port) {
   if (!launch) return;
   const Assignment& first = launch->assignment;
   // Made before anything slow, so that peers can tell a long restore from a loss.
-  PeerLinks links(first.id.job, {launch->mesh, first.rank}, {launch->key},
+  PeerLinks links(first.id.job, {launch->mesh, first.rank}, launch->key,
                   MeshTimes::for_ranks(first.layout.ranks()), std::move(port));
   for (; launch; launch = worker.await_launch()) {
     RankPart part(*launch, links, worker);

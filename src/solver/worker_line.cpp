@@ -26,7 +26,12 @@ void WorkerLine::on_frame(const Bytes& frame) {
   const Json order = parse_cbor(frame);
   const std::lock_guard lock(mutex_);
   const bool is_launch = order.contains("assignment");
-  if (is_launch) launch_ = order.get<SolverLaunch>();
+  if (order.contains("key")) {
+    key_.advance_to(order["key"].get<ClusterKey>().ring());
+    if (!is_launch) return;
+    launch_ = order.get<SolverLaunch>();
+    launch_->key = key_;
+  }
   directive_ = is_launch ? Directive{} : order.get<Directive>();
   if (is_launch || directive_.is_over) ended_.request_stop();
   changed_.notify_all();

@@ -50,7 +50,8 @@ class WorkerLine {
   bool has_hung_up_ = false;
   std::stop_source ended_;  // the present attempt; only the stepping thread replaces it
 
-  Network network_{ClusterKey{}};
+  ClusterKey key_;  // every launch's
+  Network network_{key_};
   std::shared_ptr<Link> link_;
 };
 

@@ -67,15 +67,6 @@ def test_renewed_certificates_keep_the_jobs_and_the_tokens(start_cluster, case, 
     assert ada.watch(job) == rows == finished_job(ada, case())[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no command replaces node.key")
-def test_a_renewal_ends_a_leaked_node_key(start_cluster):
-    cluster = start_cluster(workers=1)
-    cluster.down()
-    leaked = (cluster.folder / "node.key").read_bytes()
-    millrace("cluster", "renew", "--dir", cluster.folder)
-    assert (cluster.folder / "node.key").read_bytes() != leaked
-
-
 @pytest.mark.parametrize("coordinators", [3, 1])
 def test_a_coordinator_is_replaced_by_one_at_another_address(start_cluster, case, coordinators):
     cluster = start_cluster(workers=2, coordinators=coordinators)

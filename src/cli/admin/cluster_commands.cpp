@@ -163,6 +163,7 @@ std::vector<Command> cluster_commands() {
         {"--rack", &options->rack, "Its rack; by default the old one's"}},
        [options] { replace(*options); }},
       keep_command(),
+      rekey_command(),
       client_command("cluster accept-loss",
                      "Go on from older records, as from a backup, and delete all newer saves", {},
                      accept_loss),

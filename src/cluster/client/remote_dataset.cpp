@@ -81,12 +81,11 @@ class Access {
     Box box;
   };
 
-  // An older coordinator names no shards.
   Access(DatasetId id, const Json& header)
       : id_(std::move(id)),
-        shards_(header.value("shards", std::vector<ShardRecord>())),
-        directory_(header.value("directory", Directory())),
-        right_(header.value("right", TlsKey())),
+        shards_(header.at("shards").get<std::vector<ShardRecord>>()),
+        directory_(header.at("directory").get<Directory>()),
+        right_(header.at("right").get<TlsKey>()),
         slots_(shards_.size()) {}
 
   bool has_failed() const { return failed_at_ < kNever; }

@@ -22,7 +22,8 @@ Site site_of(const CoordinatorOptions& options) {
   Site site{.cluster = options.cluster,
             .settings = options.cluster.settings(),
             .data_folder = options.data_folder,
-            .job_to_pause = options.job_to_pause};
+            .job_to_pause = options.job_to_pause,
+            .key = options.cluster.key()};
   const auto own = site.find(options.name);
   if (!own)
     fail<BadInput>("{} has no coordinator named {}", site.cluster.settings_file().string(),
@@ -83,7 +84,8 @@ void run_coordinator(const CoordinatorOptions& options) {
   const ErrandRunner errands(site, election);
   // Thousands of handshakes, or one large manifest, leave hundreds of megabytes free.
   const Background trimmer("returning memory", [] { return return_free_pages(), Seconds(10); });
-  const Api api(site, election, peers, files);
+  Rekeyer rekeyer(site, election, peers);
+  const Api api(site, election, peers, rekeyer, files);
   const HttpsServer server(
       std::move(api_listener), site.cluster,
       {std::bind_front(&Api::admit, &api), std::bind_front(&Api::answer, &api)});

@@ -11,6 +11,7 @@ struct Site {
   CoordinatorSettings own;
   Path data_folder;
   std::string job_to_pause;  // as in CoordinatorOptions
+  ClusterKey key;
 
   bool alone() const { return settings.coordinators.size() == 1; }
   Index majority() const { return std::ssize(settings.coordinators) / 2 + 1; }

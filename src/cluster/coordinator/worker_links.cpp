@@ -49,10 +49,7 @@ struct WorkerLinks::Line {
 
 WorkerLinks::WorkerLinks(Descriptor listener, const Site& site, const Election& election,
                          Peers& peers)
-    : election_(election),
-      peers_(peers),
-      second_opinion_(site, peers),
-      network_(site.cluster.key()) {
+    : election_(election), peers_(peers), second_opinion_(site, peers), network_(site.key) {
   backlog_.attach(network_);
   network_.accept(std::move(listener),
                   [this, tally = std::make_shared<bool>()](const std::shared_ptr<Link>& link) {

@@ -203,12 +203,13 @@ struct SolverUpdate {
 // A worker runs `millrace solver` with its end of a socket pair as descriptor 3, and a passage from
 // the worker's SharedPort as 4. It sends this as the first frame, then Directives, and gets
 // SolverUpdates. The solver stays until it is killed, so that its links outlive its peers' need of
-// them. It may be sent another launch, for the same rank of a later attempt.
+// them. It may be sent another launch, for the same rank of a later attempt, and its `key` alone
+// whenever that advances.
 struct SolverLaunch {
   Assignment assignment;
   NodeName node;
   std::string storage_folder;
-  std::string key;
+  ClusterKey key;
   int threads = 1;
   Address mesh;               // its own
   bool is_rehearsal = false;  // it only gets ready, for a launch as any rank

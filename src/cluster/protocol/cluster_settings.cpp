@@ -63,7 +63,7 @@ void ClusterFolder::write_settings(const ClusterSettings& settings) const {
 
 std::string ClusterFolder::token() const { return read_secret(token_file()); }
 
-ClusterKey ClusterFolder::key() const { return {read_secret(key_file())}; }
+ClusterKey ClusterFolder::key() const { return {read_secret(key_file()), key_file()}; }
 
 std::string ClusterFolder::administrator_digest() const {
   return read_secret(administrator_file());

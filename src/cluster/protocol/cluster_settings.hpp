@@ -6,6 +6,7 @@
 
 #include "base/file.hpp"
 #include "messages/address.hpp"
+#include "messages/cluster_key.hpp"
 #include "planning/planner.hpp"
 
 namespace millrace::inline protocol {
@@ -48,7 +49,7 @@ struct ClusterFolder {
   // These throw BadInput if the file is missing or malformed.
   ClusterSettings settings() const;
   std::string token() const;
-  ClusterKey key() const;
+  ClusterKey key() const;  // a process reads it once, so that all its parts share the ring
   std::string administrator_digest() const;
 
   void write_settings(const ClusterSettings& settings) const;

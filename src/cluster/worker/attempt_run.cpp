@@ -87,6 +87,7 @@ void AttemptRun::tend() {
     start_solver(*std::exchange(unanswered_, std::nullopt));
     if (solver_) solver_->direct(directive_);
   }
+  if (solver_) solver_->pass_on_key();
   retry_failures();
   if (status_.phase == SolverPhase::stepping && shard_bytes_ > kLargestLightShard)
     paths_.tend(placement_, directory_, monotonic_seconds());

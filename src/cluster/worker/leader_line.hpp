@@ -64,6 +64,7 @@ class LeaderLine {
     std::optional<std::vector<DatasetId>> inventory;  // as last sent, unless that was in vain
     double inventory_at = 0;
     Index session = 0;  // of the last heartbeat that it was sent
+    bool has_refused_key = false;
 
     double silence(double now) const { return now - unanswered_since.value_or(now); }
   };

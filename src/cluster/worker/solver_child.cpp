@@ -43,7 +43,14 @@ void SolverChild::launch(const SolverLaunch& launch, OnUpdate on_update) {
   layout_ = launch.assignment.layout;
   has_answered_ = false;
   last_directive_.clear();
+  key_ = launch.key;
+  told_stage_ = key_.ring().stage;
   link_->send(encode(launch));
+}
+
+void SolverChild::pass_on_key() {
+  if (const Index stage = key_.ring().stage; std::exchange(told_stage_, stage) != stage)
+    link_->send(encode(Json{{"key", key_}}));
 }
 
 void SolverChild::park() {

@@ -26,6 +26,8 @@ class SolverChild {
   // `on_update` runs from the inbox, and not after `park`, or after this object has gone.
   void launch(const SolverLaunch& launch, OnUpdate on_update);
   void direct(const Directive& directive);
+  // Tells it if the key of its launch has advanced.
+  void pass_on_key();
   // Ends the attempt, but keeps the process with its connections and tables.
   void park();
   // Whether a process that is parked, or has rehearsed, could take `next`, and gain by it.
@@ -46,6 +48,8 @@ class SolverChild {
   AttemptId id_;
   std::optional<Rank> rank_;  // once it has had one
   Layout layout_;
+  ClusterKey key_;
+  Index told_stage_ = 0;  // of the key
   bool has_answered_ = false;
   bool has_ended_ = false;
   Bytes last_directive_;

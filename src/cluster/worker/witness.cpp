@@ -33,7 +33,7 @@ Testimony read_testimony(const Path& file, std::uint64_t cluster) {
 
 Witness::Witness(Path file, const ClusterKey& key)
     : file_(std::move(file)),
-      cluster_(checksum(bytes_of(key.secret))),
+      cluster_(key.ring().cluster),
       latest_(read_testimony(file_, cluster_)),
       stored_(latest_),
       writer_(std::bind_front(&Witness::keep_writing, this)) {}

@@ -10,6 +10,7 @@
 #include "base/file.hpp"
 #include "cluster/protocol/testimony.hpp"
 #include "messages/address.hpp"
+#include "messages/cluster_key.hpp"
 
 namespace millrace::inline worker {
 

@@ -86,7 +86,7 @@ class Worker {
               [this](Descriptor socket, TlsSession tls) {
                 line_.accept(network_.adopt(std::move(socket), std::move(tls)));
               }),
-        ranks_({{}, info_.name, storage_, key_.secret, options.threads, info_.mesh},
+        ranks_({{}, info_.name, storage_, key_, options.threads, info_.mesh},
                {inbox_, network_, keeper_, port_, has_news_}) {
     info_.is_ephemeral = options.is_ephemeral;
     info_.disk_id = keeper_.disk_id();

@@ -8,7 +8,6 @@
 
 #include "base/error.hpp"
 #include "base/json.hpp"
-#include "messages/tls.hpp"
 
 namespace millrace::inline saving {
 namespace {
@@ -19,11 +18,10 @@ constexpr std::size_t kTagBytes = 16;
 enum class Way { decrypt, encrypt };
 
 // AES-256-GCM, in place, on a nonce, a text and a tag. Returns whether it succeeded.
-bool apply_cipher(std::span<std::uint8_t> message, const ClusterKey& key, Way way) {
+bool apply_cipher(std::span<std::uint8_t> message, const std::string& derived, Way way) {
   if (message.size() < kNonceBytes + kTagBytes) return false;
   const auto tag = message.last(kTagBytes);
   const auto text = message.first(message.size() - kTagBytes).subspan(kNonceBytes);
-  const std::string derived = derive_key(key, "the settings of a place").secret;
   std::array<std::uint8_t, SHA256_DIGEST_LENGTH> secret{};
   SHA256(bytes_of(derived).data(), derived.size(), secret.data());
 
@@ -54,19 +52,22 @@ KeptPlace KeptPlace::of(const PlaceAccess& access, const ClusterKey& key) {
   Bytes message = random_bytes(kNonceBytes);
   std::ranges::copy(encode(access.s3), std::back_inserter(message));
   message.resize(message.size() + kTagBytes);
-  if (!apply_cipher(message, key, Way::encrypt)) fail("OpenSSL cannot encrypt");
+  if (!apply_cipher(message, key.ring().secrets_for_records().front(), Way::encrypt))
+    fail("OpenSSL cannot encrypt");
   return {access.address, std::move(message)};
 }
 
 PlaceAccess KeptPlace::access(const ClusterKey& key) const {
   if (!is_in_s3(address)) return {address};
-  Bytes message = secrets;
-  if (!apply_cipher(message, key, Way::decrypt))
-    fail("the keys to {} cannot be read with this node.key; run `millrace cluster keep` again",
-         address);
-  message.resize(message.size() - kTagBytes);
-  const auto given = decode<S3Settings>(ByteView(message).subspan(kNonceBytes));
-  return {address, given.filled_from(S3Settings::from_environment())};
+  for (const std::string& derived : key.ring().secrets_for_records()) {
+    Bytes message = secrets;
+    if (!apply_cipher(message, derived, Way::decrypt)) continue;
+    message.resize(message.size() - kTagBytes);
+    const auto given = decode<S3Settings>(ByteView(message).subspan(kNonceBytes));
+    return {address, given.filled_from(S3Settings::from_environment())};
+  }
+  fail("the keys to {} cannot be read with this node.key; run `millrace cluster keep` again",
+       address);
 }
 
 }  // namespace millrace::inline saving

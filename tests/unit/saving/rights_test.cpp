@@ -54,6 +54,26 @@ TEST_F(Rights, NoneIsHonouredOnceTheLeadersWordHasLapsed) {
   EXPECT_TRUE(reads(reading(kSave.job)));
 }
 
+TEST_F(Rights, NoneOutlastsTheKeyThatGaveItEvenOnAnOpenLink) {
+  const auto reader = DatasetReader::with_right(save_, cluster_.directory, reading(kSave.job));
+  const auto advance = [&] { cluster_.key.advance_to(cluster_.key.ring().next()); };
+  advance();
+  advance();
+  EXPECT_TRUE(reads_known_values(*reader, "u", kBlock));
+  advance();
+  EXPECT_THROW(reads_known_values(*reader, "v", kBlock), Unreadable);
+  EXPECT_TRUE(reads(reading(kSave.job)));
+}
+
+TEST_F(Rights, NoneReplacesTheKey) {
+  BlockingLink link =
+      connect_to_keeper("node02", cluster_.directory, storing(), kStoragePatience, {});
+  send(link, StorageRequest{
+                 .verb = StorageVerb::rekey, .copy = slab_, .ring = cluster_.key.ring().next()});
+  EXPECT_THROW(await_reply(link), StorageRefusal);
+  EXPECT_EQ(cluster_.key.ring().stage, 0);
+}
+
 TEST_F(Rights, AClientReadsAShardFromItsOwnerOrRebuildsItFromFragments) {
   EXPECT_TRUE(reads(reading(kSave.job)));
   cluster_.destroy("node00");

@@ -136,8 +136,8 @@ class StandInWorkers {
           take(found - links_.begin(), update);
       });
     }});
-    link->send(encode(
-        SolverLaunch{assignment, "here", folder_, "key", 1, assignment.peers.at(assignment.rank)}));
+    link->send(encode(SolverLaunch{
+        assignment, "here", folder_, {"key"}, 1, assignment.peers.at(assignment.rank)}));
   }
 
   void take(Index place, const SolverUpdate& update) {

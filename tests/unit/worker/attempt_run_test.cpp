@@ -56,11 +56,10 @@ class AttemptRunTest : public testing::Test {
  protected:
   void start(const JobId& job) {
     duty.id = {job, Attempt(1)};
-    run.emplace(SolverLaunch{{.id = duty.id, .layout = Layout::of_ranks(1, 1)},
-                             "own",
-                             folder.path() / "own",
-                             kKey.secret},
-                WorkerParts{inbox, network, keeper, port, has_news});
+    run.emplace(
+        SolverLaunch{
+            {.id = duty.id, .layout = Layout::of_ranks(1, 1)}, "own", folder.path() / "own", kKey},
+        WorkerParts{inbox, network, keeper, port, has_news});
     run->obey(duty);
   }
 
@@ -154,8 +153,7 @@ TEST_F(AttemptRunTest, ASaveIsNotPacedWhileTheJobWaitsForIt) {
 }
 
 TEST_F(AttemptRunTest, ARankThatComesAndGoesLeavesTheOtherSteppingAndItsSavesPaced) {
-  Ranks ranks({{}, "own", folder.path() / "own", kKey.secret},
-              {inbox, network, keeper, port, has_news});
+  Ranks ranks({{}, "own", folder.path() / "own", kKey}, {inbox, network, keeper, port, has_news});
   const AttemptId id{"steps", Attempt(1)};
   Orders orders;
   for (const Rank rank : {Rank(0), Rank(1)}) {

@@ -57,6 +57,7 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/nodes/*/drain", drain_node},
     {"POST", "/v1/nodes/*/remove", remove_node},
     {"POST", kAcceptLossPath, accept_loss},
+    {"POST", "/v1/rekey", rekey},
     {"GET", "/v1/usage", show_usage, Sharing::shared},
     {"POST", "/v1/users", add_user},
     {"GET", "/v1/user", show_user},
@@ -98,12 +99,13 @@ HttpResponse behind(const std::string& why) {
 
 }  // namespace
 
-Api::Api(const Site& site, const Election& election, const Peers& peers, FileStore& files)
+Api::Api(const Site& site, const Election& election, const Peers& peers, Rekeyer& rekeyer,
+         FileStore& files)
     : site_(site),
       election_(election),
       peers_(peers),
+      rekeyer_(rekeyer),
       files_(files),
-      key_(site.cluster.key()),
       administrator_digest_(site.cluster.administrator_digest()),
       peer_digest_(digest_of(peer_token(site.cluster))),
       folder_(local_identity(site.cluster)) {
@@ -154,7 +156,8 @@ std::shared_ptr<void> Api::admit(const IncomingRequest& request, std::uint64_t l
 HttpResponse Api::answer(const IncomingRequest& request) const {
   if (!request.folder.empty() && !folder_.empty() && request.folder != folder_)
     throw HttpError(kMisdirected, "it runs in another copy of this cluster's folder");
-  if (request.path == kReachPath) return answer_reach(request, key_);
+  if (request.path == kReachPath) return answer_reach(request, site_.key);
+  if (request.path == kRingPath) return answer_ring(request, site_.key);
   if (request.path.starts_with(kPeerPrefix))
     return request.path.ends_with("/hello") ? json_response(peers_.own()) : files_.answer(request);
   if (request.path == "/v1/health") return health();
@@ -196,8 +199,8 @@ HttpResponse Api::answer_user(const IncomingRequest& request, Leadership& leader
   const std::string user = user_of(request, leadership);
   try {
     const auto [route, arguments] = route_of(request);
-    const Call call{request, arguments, user,  user == kAdministrator, leadership, site_,
-                    peers_,  key_,      plots_};
+    const Call call{request,  arguments, user,  user == kAdministrator, leadership, site_, peers_,
+                    rekeyer_, site_.key, plots_};
     if (route.sharing == Sharing::own) return route.answer(call);
     return shared_.get(fmt::format("{} {}", leadership.term(), address_of(request)),
                        std::bind_front(route.answer, call));

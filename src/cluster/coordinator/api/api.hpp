@@ -6,13 +6,15 @@
 #include "cluster/coordinator/api/plot_cache.hpp"
 #include "cluster/coordinator/api/shared_answers.hpp"
 #include "cluster/coordinator/election.hpp"
+#include "cluster/coordinator/rekeyer.hpp"
 
 namespace millrace::coordinator {
 
 // Thread-safe.
 class Api {
  public:
-  Api(const Site& site, const Election& election, const Peers& peers, FileStore& files);
+  Api(const Site& site, const Election& election, const Peers& peers, Rekeyer& rekeyer,
+      FileStore& files);
 
   // As HttpHandlers.
   std::shared_ptr<void> admit(const IncomingRequest& request, std::uint64_t length) const;
@@ -31,8 +33,8 @@ class Api {
   const Site& site_;
   const Election& election_;
   const Peers& peers_;
+  Rekeyer& rekeyer_;
   FileStore& files_;
-  ClusterKey key_;
   std::string administrator_digest_;
   std::string peer_digest_;
   std::string folder_;  // its local_identity

@@ -5,6 +5,7 @@
 
 #include "cluster/coordinator/api/plot_cache.hpp"
 #include "cluster/coordinator/leadership.hpp"
+#include "cluster/coordinator/rekeyer.hpp"
 #include "cluster/coordinator/store/peers.hpp"
 
 namespace millrace::coordinator {
@@ -27,6 +28,7 @@ struct Call {
   Leadership& leadership;
   const Site& site;
   const Peers& peers;
+  Rekeyer& rekeyer;
   const ClusterKey& key;
   PlotCache& plots;
 
@@ -99,6 +101,7 @@ Json coordinators_of(const Call& call, Index workers);
 HttpResponse drain_node(const Call& call);
 HttpResponse remove_node(const Call& call);
 HttpResponse accept_loss(const Call& call);
+HttpResponse rekey(const Call& call);
 HttpResponse show_usage(const Call& call);
 HttpResponse show_user(const Call& call);
 HttpResponse show_users(const Call& call);

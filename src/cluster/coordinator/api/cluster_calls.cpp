@@ -112,6 +112,13 @@ HttpResponse accept_loss(const Call& call) {
   return response_for(call.ask("accept-loss", "", Json::object()));
 }
 
+HttpResponse rekey(const Call& call) {
+  if (!call.administrator) throw HttpError(403, "only the administrator may replace node.key");
+  if (const Json body = json_body(call.request); body.contains("generation"))
+    call.rekeyer.ask(body["generation"], body.value("without", std::set<NodeName>()));
+  return json_response(call.rekeyer.progress());
+}
+
 HttpResponse show_usage(const Call& call) {
   return json_response(call.leadership.view(std::mem_fn(&Leader::usage)));
 }

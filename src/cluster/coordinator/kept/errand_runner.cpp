@@ -27,7 +27,7 @@ bool do_errand(const ErrandRun& run) {
 }  // namespace
 
 ErrandRunner::ErrandRunner(const Site& site, const Election& election)
-    : key_(site.cluster.key()),
+    : key_(site.key),
       election_(election),
       scrubber_(key_),
       thread_("keeping copies", [this] { return follow_leader(); }) {}

@@ -26,7 +26,7 @@ Index random_name() { return static_cast<Index>(checksum(random_bytes(8)) >> 12)
 MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, write_seconds, disk,
               build, store_format, unvouched, is_copy, loading, refuted, prevails, sequence,
               has_damaged_head, has_sound_entries, lack_of_room, backlog, listening, process,
-              reached, plea, free_disk_bytes, descriptor_limit)
+              reached, plea, free_disk_bytes, descriptor_limit, key_stage)
 
 bool Greeting::is_much_faster_than(const Greeting& other) const {
   return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&

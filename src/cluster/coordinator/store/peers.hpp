@@ -46,7 +46,8 @@ struct Greeting {
   std::string lack_of_room;
   std::optional<Index> free_disk_bytes;  // once it has looked
   std::optional<Index> descriptor_limit;
-  double backlog = 0;  // seconds for which a heartbeat waits to be read
+  Index key_stage = 0;  // of its node.key
+  double backlog = 0;   // seconds for which a heartbeat waits to be read
 
   bool has_slow_disk() const { return write_seconds >= 0.3; }
   bool is_much_faster_than(const Greeting& other) const;

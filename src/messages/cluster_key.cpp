@@ -1,0 +1,114 @@
+#include "messages/cluster_key.hpp"
+
+#include <atomic>
+#include <mutex>
+
+#include "base/json.hpp"
+#include "messages/tls.hpp"
+
+namespace millrace::inline messages {
+namespace {
+
+constexpr Index kRingFormat = 1;
+constexpr mode_t kOwnerOnly = 0600;
+
+std::string secret_for_records(const std::string& secret) {
+  return derive_secret(secret, "the settings of a place");
+}
+
+}  // namespace
+
+void to_json(Json& json, const KeyRing& value) {
+  json = {{"format", kRingFormat},
+          {"stage", value.stage},
+          {"secrets", value.secrets},
+          {"cluster", value.cluster},
+          {"retired", value.retired}};
+}
+
+void from_json(const Json& json, KeyRing& value) {
+  if (json.at("format") != kRingFormat) throw BadInput("node.key was written by a newer millrace");
+  value = {json.at("stage"), json.at("secrets"), json.at("cluster"), json.at("retired")};
+  const Index newest = (value.stage + 3) / 4;
+  if (value.stage < 0 || std::ssize(value.secrets) != newest - value.oldest_generation() + 1)
+    throw BadInput("node.key is damaged; copy it from another node");
+}
+
+// A parser's own message would quote the secrets.
+KeyRing KeyRing::parse(const std::string& text) {
+  if (!text.starts_with("{\"")) return {0, {text}, checksum(bytes_of(text))};
+  try {
+    return Json::parse(text);
+  } catch (const Json::exception&) {
+    throw BadInput("node.key is damaged; copy it from another node");
+  }
+}
+
+std::string KeyRing::text() const { return Json(*this).dump(); }
+
+const std::string& KeyRing::secret(Index generation) const {
+  const Index oldest = oldest_generation();
+  if (generation < oldest || generation >= oldest + std::ssize(secrets)) throw AnotherKey();
+  return secrets[generation - oldest];
+}
+
+std::vector<std::string> KeyRing::secrets_for_records() const {
+  std::vector<std::string> all{secret_for_records(secret(generation()))};
+  for (const std::string& other : secrets)
+    if (other != secret(generation())) all.push_back(secret_for_records(other));
+  all.insert(all.end(), retired.begin(), retired.end());
+  return all;
+}
+
+KeyRing KeyRing::next() const {
+  KeyRing later = *this;
+  ++later.stage;
+  if (is_settled()) later.secrets.push_back(to_hex(random_bytes(32)));
+  if (later.oldest_generation() > oldest_generation()) {
+    later.retired.push_back(secret_for_records(secrets.front()));
+    later.secrets.erase(later.secrets.begin());
+  }
+  return later;
+}
+
+struct ClusterKey::State {
+  Path file;
+  std::mutex advancing;  // held while the file is written, which must not hold up connections
+  std::mutex mutex;
+  KeyRing ring;
+  std::atomic<Index> oldest_generation;
+};
+
+ClusterKey::ClusterKey(const std::string& text, Path file) : state_(std::make_shared<State>()) {
+  state_->file = std::move(file);
+  state_->ring = KeyRing::parse(text);
+  state_->oldest_generation = state_->ring.oldest_generation();
+}
+
+KeyRing ClusterKey::ring() const {
+  const std::lock_guard lock(state_->mutex);
+  return state_->ring;
+}
+
+bool ClusterKey::has_dropped(Index generation) const {
+  return generation < state_->oldest_generation;
+}
+
+void ClusterKey::advance_to(const KeyRing& ring) const {
+  const std::lock_guard advancing(state_->advancing);
+  if (ring <= this->ring()) return;
+  if (!state_->file.empty()) {
+    // Nodes may share the file, through a link too, and another may have been here first.
+    const Path file = std::filesystem::weakly_canonical(state_->file);
+    if (!std::filesystem::exists(file) || KeyRing::parse(read_file(file)) < ring)
+      write_file_durably(file, bytes_of(ring.text() + "\n"), kOwnerOnly);
+  }
+  const std::lock_guard lock(state_->mutex);
+  state_->ring = ring;
+  state_->oldest_generation = ring.oldest_generation();
+}
+
+void to_json(Json& json, const ClusterKey& value) { json = value.ring().text(); }
+void from_json(const Json& json, ClusterKey& value) { value = {json.get<std::string>()}; }
+
+}  // namespace millrace::inline messages

@@ -1,0 +1,142 @@
+"""`cluster rekey` replaces node.key while jobs run, and no crash splits the cluster."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from cluster import BINARY, Cluster, background, free_ports, holds_for, millrace, wait_until
+
+COORDINATORS = [f"coordinator-{number}" for number in (1, 2, 3)]
+WORKERS = ["a", "b", "c", "d"]
+ENDLESS = {"time": {"steps": 10**7}, "checkpoint": {"every_seconds": 1},
+           "resources": {"layout": [1, 2]}}
+
+
+class Machines:
+    """A cluster in which each node has its own copy of the cluster folder."""
+
+    def __init__(self, root, stack):
+        self.root, self.processes = root, {}
+        port = free_ports()
+        millrace("cluster", "init", "--dir", root / "first", "--coordinators",
+                 ",".join(f"127.0.0.{number}:{port}" for number in (1, 2, 3)))
+        self.cluster = Cluster(root / "first")
+        stack.callback(lambda: self.crash(*self.processes))
+        for name in COORDINATORS + WORKERS:
+            shutil.copytree(root / "first", root / name)
+        self.start(*COORDINATORS, *WORKERS)
+        self.await_nodes()
+
+    def start(self, *names):
+        for name in names:
+            role, folder = "worker" if name in WORKERS else "coordinator", self.root / name
+            with open(folder / "log", "w") as log:
+                self.processes[name] = subprocess.Popen(
+                    [BINARY, role, "--name", name, "--cluster", folder, "--data", folder / "data",
+                     *(["--threads", "1"] if name in WORKERS else [])],
+                    stdout=log, stderr=log, start_new_session=True)
+
+    def crash(self, *names):
+        for name in names:
+            os.killpg(self.processes[name].pid, signal.SIGSTOP)
+        for name in names:
+            process = self.processes.pop(name)
+            self.cluster.kill({"pid": process.pid})
+            process.wait()
+
+    def await_nodes(self):
+        def listed():
+            nodes = json.loads(self.cluster.command("nodes", "--json", status=None).stdout or "[]")
+            return {n["pid"] for n in nodes if n["state"] not in ("down", "joining")}
+
+        wait_until(lambda: listed() == {process.pid for process in self.processes.values()})
+
+    def key(self, name):
+        return self.root / name / "node.key"
+
+    def stage(self, name):
+        text = self.key(name).read_text()
+        return json.loads(text)["stage"] if text.startswith("{") else 0
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with contextlib.ExitStack() as stack:
+        yield Machines(tmp_path, stack)
+
+
+def test_a_leaked_node_key_is_replaced_while_a_job_runs_and_then_opens_nothing(machines, case):
+    cluster = machines.cluster
+    leaked = machines.key("a").read_text().strip()
+    job = cluster.submit(case(**ENDLESS))
+    status = cluster.wait_for(job, lambda status: status["saved_step"] > 0)
+    absent = next(name for name in WORKERS if name not in status["nodes"])
+    follower = cluster.nodes(leader=False)[0]["name"]
+    machines.crash(absent, follower)
+    machines.await_nodes()
+
+    cluster.command("user", "add", "ada", "--out", machines.root / "ada")
+    refused = Cluster(machines.root / "ada").command("cluster", "rekey", status=None)
+    assert refused.returncode != 0 and "only the administrator" in refused.stderr
+    assert "--without-absent" in cluster.command("cluster", "rekey", status=3).stderr
+    cluster.command("cluster", "rekey", "--without-absent")
+    for name in machines.processes:
+        assert leaked not in machines.key(name).read_text()
+        assert machines.key(name).stat().st_mode & 0o077 == 0
+    step = cluster.status(job)["step"]
+    assert cluster.wait_for(job, lambda status: status["saved_step"] > step)["attempt"] == 1
+
+    machines.start(follower)
+    wait_until(lambda: machines.stage(follower) == 4)
+    machines.start(absent)
+    wait_until(lambda: "node.key; copy it" in (machines.root / absent / "log").read_text())
+    assert cluster.nodes(name=absent, state="down")
+    machines.crash(absent)
+    shutil.copy(machines.key(follower), machines.key(absent))
+    machines.start(absent)
+    machines.await_nodes()
+
+    # The solver that is left was started with the old key, and must call its new peer.
+    machines.crash(status["nodes"][1])
+    step = cluster.status(job)["step"]
+    status = cluster.wait_for(job, lambda s: s["attempt"] > 1 and s["saved_step"] > step)
+    assert status["attempt"] == 2
+
+
+def test_a_power_cut_at_each_stage_leaves_one_cluster_that_finishes_by_itself(
+    machines, case, tmp_path
+):
+    cluster = machines.cluster
+    job = cluster.submit(case(), "--workers", 2)
+    cluster.wait_for(job)
+    before = (cluster.export(job, tmp_path / "before") / "final.h5").read_bytes()
+
+    rings = {0: machines.key("a").read_text()}
+    with background("cluster", "rekey", "--cluster", cluster.folder):
+        wait_until(lambda: max(map(machines.stage, COORDINATORS)) > 0)
+    for stage in 1, 2, 3:
+        wait_until(lambda: max(map(machines.stage, COORDINATORS)) >= stage)
+        machines.crash(*COORDINATORS, *WORKERS)
+        latest = max(COORDINATORS, key=machines.stage)
+        ring = json.loads(machines.key(latest).read_text())
+        rings[ring["stage"]] = json.dumps(ring, separators=(",", ":"))
+        # A stage spreads in a moment. These are put back as if the power had gone before it came.
+        for name in {*COORDINATORS, "c", "d"} - {latest}:
+            if earlier := rings.get(ring["stage"] - 1):
+                machines.key(name).write_text(earlier)
+        machines.start(*COORDINATORS, "a", "b", "c")
+        machines.await_nodes()
+        if machines.stage("d") < min(ring["stage"], 3):
+            assert holds_for(3, lambda: max(map(machines.stage, COORDINATORS)) == ring["stage"])
+        machines.start("d")
+    machines.await_nodes()
+    wait_until(lambda: min(map(machines.stage, COORDINATORS)) == 4)
+    for name in COORDINATORS + WORKERS:
+        assert json.loads(machines.key(name).read_text())["secrets"] == ring["secrets"][-1:]
+    cluster.wait_for(job, lambda status: (status["protection"] or {}).get("workers") == 3)
+    assert (cluster.export(job, tmp_path / "after") / "final.h5").read_bytes() == before
