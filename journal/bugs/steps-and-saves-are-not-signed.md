@@ -1,18 +1,14 @@
-# Steps and saves are not signed, and a leaked key cannot be replaced (open)
+# Steps and saves were not signed, and a leaked key could not be replaced
 
 **Found by.** A model that read the manual's limits.
 
-**How it showed.** A message between solvers that is altered on its way, with its seal made anew, is delivered. No command
-replaces `node.key`.
+**How it showed.** A message between solvers that was altered on its way, with its seal made anew, was delivered. No command
+replaced `node.key`.
 
-**Cause.** Those links prove the key only as they open. Their seals are checksums, which find damage but need no key.
+**Cause.** Those links proved the key only as they opened. Their seals were checksums, which find damage but need no key. The key also
+named the cluster on every worker's disk, so a worker with a new one disowned its saves.
 
-**Fix.** None, since neither breaks a promise. The guarantees hold while machines crash, pause, restart or lose their network, and
-damage on the way is found by the seals. This takes an attacker on the cluster's network, or one who has read a secret file. The
-manual says only that these links prove the key as they open, and nowhere that the key can be changed. It also names the cluster
-on every worker's disk, so replacing it would need a migration. Signing would be a new protocol,
-which old and new workers would have to agree on during an upgrade, and was left out as a feature. A pack moves a job
-to a new cluster with a new key.
+**Fix.** Steps and saves are [encrypted and authenticated](../encryption.md), and `cluster rekey` [replaces the key](../replacing-the-key.md)
+while jobs run.
 
-**Test.** `TcpMesh.KnownIssueAMessageThatIsAlteredAndSealedAgainIsDelivered`, and `test_a_renewal_ends_a_leaked_node_key`
-in `tests/system/test_operating.py`. Both are expected to fail.
+**Test.** `tests/system/test_rekey.py` and `tests/unit/messages/cluster_key_test.cpp`, for the key.
