@@ -34,6 +34,19 @@ end theirs a stage earlier, as they are told, at 300 workers a second. That figu
 
 A coordinator that was left out could come to lead, and reach no worker. So it fetches the ring from any peer that has a later one, under their certificate.
 
+## Tried once, beside the tests
+
+A second model ran these on real processes on one host. Each running job ended with the bits of an undisturbed twin.
+
+| During the replacement | Outcome |
+| --- | --- |
+| The leader, a follower or one of the job's workers is killed at each stage, and started again | The command succeeds. Only a lost worker ends the attempt. After a crash of every node, all keep their disks |
+| The command is interrupted at each stage, and two are run at once | Both succeed. From stage 2 on they replace the key once more |
+| The leader's or a worker's `node.key` is on a read-only mount | The command names it after a minute. The job saves and pauses meanwhile |
+| An export or an upload is frozen throughout | It ends with the right data |
+| Copies are kept in a folder or in S3 | They go on, and the job outlives all its workers' disks |
+| 26 workers share one folder, and relay for each other | Three replacements take 5 to 10 s each, and the attempt goes on |
+
 ## Left
 
 Solvers' connections to each other last until their processes end, because a line that closes ends the attempt. They have no forward secrecy, so somebody
