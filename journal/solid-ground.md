@@ -63,8 +63,34 @@ docs/validation-flows.md has the sinusoid. With the first seepage, which was sev
 3.43 ± 0.13 and 3.34 ± 0.16 at y+ = 54. Against the plain logarithmic law they gave only 2.9, since at Re_tau 180 the smooth twin
 is itself 0.49 above that. So `walls/roughness_function` has a term for low Reynolds numbers.
 
+A second look found no fault in the definition: h / k is 18, k+ is 10, and the friction is that of the mean depth. The study's grid was run for longer:
+
+| Wall | Step | Averaged time | U+ at y+ = 54 |
+| --- | --- | --- | --- |
+| Smooth | Its own, about 0.0034 | 392 | 15.78 ± 0.05 |
+| Smooth, two seeds | 0.0015 | 102 each | 15.71 ± 0.06 and 15.64 ± 0.08 |
+| Sinusoid | Its own, about 0.0012 | 152 | 12.39 ± 0.06 |
+| Sinusoid | 0.0005 | 65 | 12.22 ± 0.08 |
+
+With their own steps the difference is 3.39 ± 0.08, and 3.62 at y+ = 30. The step's effect on the sinusoid is under two standard errors.
+`walls/roughness_function` gave only 3.11 ± 0.06, since this narrow box's smooth flow is 0.26 faster than the law that stands for it.
+
+## Does the seepage's error vanish?
+
+The steady flow of `SolidGround.TakesTheDrive...`, whose map has four cells in a period, was run with shorter steps.
+
+| Step | Error of the stress | Stress balance | Residual of k | Bulk velocity |
+| --- | --- | --- | --- | --- |
+| 0.04 | 7.7e-5 | 5.8e-4 | 9.5e-4 | 0.8491 |
+| 0.01 | 3.5e-4 | 4.9e-4 | 1.8e-3 | 0.8441 |
+| 0.0025 | 1.2e-4 | 1.6e-4 | 6.1e-4 | 0.8413 |
+| 0.000625 | 3.2e-5 | 4.0e-5 | 1.5e-4 | 0.8404 |
+
+So it does, at first order, though only once the step is short.
+
 ## Not done
 
 - Scalars. A value on the surface would take the same rates, but a flux needs the cut faces' areas.
+- A point of u on a cube's side is wholly solid, so the drag lacks the drive on its half cell of fluid. That is 3.6% for cubes of four cells that fill an eighth of the box.
 - A finer surface than the points can see, such as a riblet's tip between two of them, is ignored.
 - Spectra of p, local averages of p and the lower wall's shear densities include the ground.

@@ -147,3 +147,18 @@ def test_cubes_take_the_drive_of_all_the_fluid(tmp_path, package):
     millrace("run", tmp_path / "a.toml", "--out", tmp_path / "out")
     stress = package.Results(tmp_path / "out").diagnostics().wall_stress.values[-1]
     assert stress == pytest.approx(1 - 0.5**3, rel=0.005)
+
+
+@pytest.mark.xfail(strict=True, reason="stress/coriolis includes a part that falls on the ground")
+def test_a_steady_ekman_layer_over_coarse_cubes_is_in_balance(tmp_path, package):
+    (tmp_path / "a.toml").write_text("""
+        grid = { size = [1, 1, 1], cells = [8, 24, 8] }
+        walls.top = "free-slip"
+        flow = { viscosity = 0.04, geostrophic_wind = [1, 0], rotation = [0, 1, 0] }
+        surface = { shape = "cubes", height = 0.25, spacing = 0.5 }
+        initial.kind = "laminar"
+        statistics.start_time = 38.717
+        time.end_time = 45""")
+    millrace("run", tmp_path / "a.toml", "--out", tmp_path / "out")
+    summary = package.Results(tmp_path / "out").summary()
+    assert summary["statistics"]["stress_balance_error"] < 0.02
