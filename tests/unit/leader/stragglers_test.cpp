@@ -224,6 +224,17 @@ TEST(Stragglers, TheLogNamesTheMachineAndItsSuccessorAndOutlivesTheLeader) {
     EXPECT_NE(log.find(text), std::string::npos) << text << " is not in " << log;
 }
 
+TEST(Stragglers, HundredsOfThemDoNotCrowdTheAttemptsOutOfTheLog) {
+  Timed run(32, 0, true);
+  for (Index turn = 0; turn < 40; ++turn) {
+    for (Index n = 0; n < 20; ++n) run.world.machine(n).speed = n % 2 == turn % 2 ? 0.3 : 1;
+    run.world.run_for(30);
+  }
+  const std::string log = run.world.leader().logs(run.job)->at("events").dump();
+  for (const char* text : {"attempt 1 starts", "holds the job back"})
+    EXPECT_NE(log.find(text), std::string::npos) << text;
+}
+
 TEST(Stragglers, APinnedLayoutNeverChanges) {
   Timed run(8, 0, true);
   run.world.machine(3).speed = 1.0 / 3;

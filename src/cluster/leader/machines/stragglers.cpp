@@ -30,20 +30,27 @@ void measure_disks(Cluster& cluster, Job& job, const PendingSave& save) {
     return count != nullptr ? *count : 0;
   };
   const std::map<NodeName, double> known = std::exchange(run.slow_disks, {});
+  std::set<NodeName> found;
+  double longest = 0;
   for (const auto& [node, waits] : save.waits) {
     const double seconds = median(waits);
     Worker* const worker = find(cluster.workers, node);
     if (worker == nullptr || seconds < std::max(kSlowSaveSeconds, kSlowSaveFactor * expected) ||
         2 * std::ssize(waits) <= shards_on(node))
       continue;
-    if (!known.contains(node))
-      tell(cluster, job, "machine", fmt::format("a save waited {:.0f} s for {}", seconds, node));
+    if (!known.contains(node)) {
+      found.insert(node);
+      longest = std::max(longest, seconds);
+    }
     if (cluster.storage.size() > kAmpleStorage) mark_unfit(cluster, node, "its disk is slow");
     run.slow_disks[node] = seconds / std::max(expected, 1.0);
     // A slow processor or link delays saves too.
     if (worker->record.slow == "disk" || !is_slow(cluster, *worker))
       mark_slow(cluster, *worker, "disk");
   }
+  if (!found.empty())
+    tell(cluster, job, "machine",
+         fmt::format("a save waited {:.0f} s for {}", longest, list_of(found)));
   for (auto& [name, worker] : cluster.workers)
     if (worker.record.slow == "disk" && !run.slow_disks.contains(name) && shards_on(name) > 0)
       mark_slow(cluster, worker, "");

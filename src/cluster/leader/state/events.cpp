@@ -6,7 +6,9 @@ namespace millrace::leader {
 namespace {
 
 constexpr Index kMostEvents = 300;
-constexpr Index kMostSaves = 20;  // among them, or they would crowd out the rest
+// Among them, or they would crowd out the rest.
+constexpr Index kMostSaves = 20;
+constexpr Index kMostOfMachines = 150;
 constexpr std::size_t kLongestText = 1000;
 constexpr double kStoreAfterSeconds = 5;
 constexpr double kStoreSavesAfterSeconds = 120;
@@ -15,7 +17,8 @@ void add(const Cluster& cluster, Job& job, std::string kind, std::string_view te
   if (job.is_rebuild()) return;
   std::vector<Event>& events = job.events;
   const bool is_save = kind == "save";
-  if (is_save && std::ranges::count(events, kind, &Event::kind) >= kMostSaves)
+  const Index most = is_save ? kMostSaves : kind == "machine" ? kMostOfMachines : kMostEvents;
+  if (std::ranges::count(events, kind, &Event::kind) >= most)
     events.erase(std::ranges::find(events, kind, &Event::kind));
   if (std::ssize(events) >= kMostEvents) events.erase(events.begin());
   events.push_back({cluster.date, job.log.durable(), std::move(kind),
