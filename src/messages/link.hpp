@@ -44,7 +44,8 @@ class Network {
   // Calls `on_link` for each connection whose peer proves that it holds the key.
   void accept(Descriptor listener, std::function<void(std::shared_ptr<Link>)> on_link);
   // Returns at once. Frames may be sent straight away; a failure to connect goes to on_close.
-  std::shared_ptr<Link> connect(const Address& address, Seconds timeout);
+  // If the peer's kernel takes the call within `timeout`, the peer has `in_queue` longer to answer.
+  std::shared_ptr<Link> connect(const Address& address, Seconds timeout, Seconds in_queue = {});
   // A link over one end of a socket pair shared with a parent or child, so without a handshake.
   // Or over a connection whose handshake has ended elsewhere, in that session.
   std::shared_ptr<Link> adopt(Descriptor socket, std::optional<TlsSession> tls = {});

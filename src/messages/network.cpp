@@ -312,13 +312,13 @@ void Network::accept(Descriptor listener, std::function<void(std::shared_ptr<Lin
   });
 }
 
-std::shared_ptr<Link> Network::connect(const Address& address, Seconds timeout) {
+std::shared_ptr<Link> Network::connect(const Address& address, Seconds timeout, Seconds in_queue) {
   return state_->open([=, this](const std::shared_ptr<SocketLink>& link) {
     const auto done = [link](Socket socket, std::optional<TlsSession> tls,
                              const std::string& error) {
       error.empty() ? link->attach(std::move(socket), std::move(tls), true) : link->end(error);
     };
-    state_->switchboard.call_with_tls(address, timeout, done);
+    state_->switchboard.call_with_tls(address, timeout, in_queue, done);
   });
 }
 

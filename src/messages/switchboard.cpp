@@ -49,10 +49,10 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
   void enlist(Greetings& list, std::optional<Seconds> timeout) {
     list_ = &list;
     entry_ = list.insert(list.end(), shared_from_this());
-    if (!timeout) return;
-    expire_after(deadline_, *timeout);
-    deadline_.async_wait(then([this] { finish("no answer in time"); }));
+    if (timeout) give_up_after(*timeout);
   }
+
+  void allow_for_queue(Seconds longer) { in_queue_ = longer; }
 
   void connect(const Address& address, const std::shared_ptr<asio::io_context>& context) {
     std::error_code is_a_name;
@@ -128,7 +128,18 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
   }
 
   void connect(const tcp::endpoint& endpoint) {
-    socket_.async_connect(endpoint, then([this] { begin(); }));
+    socket_.async_connect(endpoint, then([this] {
+                            reprieve_ = in_queue_;
+                            begin();
+                          }));
+  }
+
+  void give_up_after(Seconds timeout) {
+    expire_after(deadline_, timeout);
+    deadline_.async_wait(then([this] {
+      if (reprieve_ == Seconds(0)) return finish("no answer in time");
+      give_up_after(std::exchange(reprieve_, Seconds(0)));
+    }));
   }
 
   Handshake& handshake() { return std::get<Handshake>(exchange_); }
@@ -177,6 +188,8 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
 
   Socket socket_;
   asio::steady_timer deadline_;
+  Seconds in_queue_{0};
+  Seconds reprieve_{0};  // past the deadline: `in_queue_` once it has connected, until used
   Exchange exchange_;
   std::array<std::uint8_t, 1024> arrived_{};
   const ClusterKey* key_for_tls_ = nullptr;
@@ -215,7 +228,8 @@ void Switchboard::call(const Address& address, const Purpose& purpose, OnCalled 
   greeting->connect(address, context_);
 }
 
-void Switchboard::call_with_tls(const Address& address, Seconds timeout, OnSecured done) {
+void Switchboard::call_with_tls(const Address& address, Seconds timeout, Seconds in_queue,
+                                OnSecured done) {
   if (stopped_) return;
   const auto greeting = std::make_shared<Greeting>(
       Socket(*context_), TlsSession::caller(derive_key(key_, kNodeIdentity)),
@@ -225,6 +239,7 @@ void Switchboard::call_with_tls(const Address& address, Seconds timeout, OnSecur
              failure_to_reach(address, error));
       });
   greeting->enlist(outgoing_, timeout);
+  greeting->allow_for_queue(in_queue);
   greeting->connect(address, context_);
 }
 
@@ -258,6 +273,7 @@ void Switchboard::listen(Descriptor listener, Greeter greeter) {
   if (stopped_) return;
   listeners_.push_back({tcp::acceptor(*context_, tcp::v4(), listener.release()),
                         asio::steady_timer(*context_), std::move(greeter)});
+  listeners_.back().acceptor.non_blocking(true);
   accept_next(listeners_.back());
 }
 
@@ -269,10 +285,17 @@ void Switchboard::accept_next(Listener& listener) {
       expire_after(listener.pause, kAcceptAgainAfter);
       return listener.pause.async_wait([this, &listener](auto) { accept_next(listener); });
     }
-    if (incoming_.size() >= most_unproven_callers()) incoming_.front()->finish("crowded out");
-    const auto greeting = listener.greeter(std::move(socket));
-    greeting->enlist(incoming_, kCallersPatience);
-    greeting->begin();
+    // A busy thread's turn can take seconds, so one call a turn would keep thousands out. A
+    // handshake takes a few turns, in which it must not be crowded out.
+    const std::size_t most = most_unproven_callers();
+    std::error_code none_waits;
+    for (std::size_t left = most / 16; !none_waits; socket = listener.acceptor.accept(none_waits)) {
+      if (incoming_.size() >= most) incoming_.front()->finish("crowded out");
+      const auto greeting = listener.greeter(std::move(socket));
+      greeting->enlist(incoming_, kCallersPatience);
+      greeting->begin();
+      if (left-- == 0) break;
+    }
     accept_next(listener);
   });
 }

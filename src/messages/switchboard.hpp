@@ -42,7 +42,8 @@ class Switchboard {
 
   // It waits for as long as the connection stays open.
   void call(const Address& address, const Purpose& purpose, OnCalled done);
-  void call_with_tls(const Address& address, Seconds timeout, OnSecured done);
+  // The times are as in Network::connect.
+  void call_with_tls(const Address& address, Seconds timeout, Seconds in_queue, OnSecured done);
   // Callers that are refused are not reported. With `on_secured`, one that speaks TLS is answered
   // too.
   void answer(Descriptor listener, const OnAnswered& on_answered, const OnSecured& on_secured = {});

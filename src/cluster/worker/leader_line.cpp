@@ -10,7 +10,10 @@ namespace millrace::inline worker {
 namespace {
 
 constexpr double kReconnectAfterSeconds = 12;  // TCP's own retries have become slow by then
-constexpr Seconds kConnectTimeout{8};          // thousands of handshakes may be waiting
+constexpr Seconds kConnectTimeout{8};
+// Thousands of calls may be ahead of its own. If all gave up and called again, a coordinator would
+// only ever reach calls that had been given up.
+constexpr double kQueueSeconds = 60;
 constexpr double kLongestStandbyDelaySeconds = 30;
 constexpr double kInventorySeconds = 30;
 // For a leader to read every worker's inventory at its ease. The period follows their number.
@@ -100,9 +103,11 @@ void LeaderLine::send_by_relay(double now, Heartbeat heartbeat) {
 void LeaderLine::send_directly(double now, Heartbeat heartbeat) {
   for (Coordinator& coordinator : coordinators_) {
     if (leader_ != nullptr && leader_ != &coordinator) continue;
-    if (coordinator.silence(now) > kReconnectAfterSeconds + 2 * backlog_) disconnect(coordinator);
+    const double delay = std::max(2 * backlog_, coordinator.has_said_hello ? 0 : kQueueSeconds);
+    if (coordinator.silence(now) > kReconnectAfterSeconds + delay) disconnect(coordinator);
     if (!coordinator.link) connect(coordinator);
-    if (coordinator.unanswered_since && now < coordinator.repeat_at &&
+    if (coordinator.unanswered_since &&
+        (now < coordinator.repeat_at || !coordinator.has_said_hello) &&
         coordinator.session == node_.session())
       continue;
     coordinator.session = node_.session();
@@ -132,7 +137,8 @@ bool LeaderLine::has_inventory(const Coordinator& coordinator, const Heartbeat& 
 }
 
 void LeaderLine::connect(Coordinator& coordinator) {
-  coordinator.link = network_.connect(coordinator.address, kConnectTimeout);
+  coordinator.link = network_.connect(coordinator.address, kConnectTimeout, Seconds(kQueueSeconds));
+  coordinator.has_said_hello = false;
   const auto if_current = [this, &coordinator,
                            link = std::weak_ptr(coordinator.link)](std::function<void()> work) {
     inbox_.post([&coordinator, link, work = std::move(work)] {
@@ -146,7 +152,10 @@ void LeaderLine::connect(Coordinator& coordinator) {
     else if (const std::optional<std::string> refusal = refusal_in(frame))
       reply.refusal = *refusal;
     else
-      return;
+      return if_current([&coordinator] {
+        coordinator.has_said_hello = true;
+        if (coordinator.unanswered_since) coordinator.unanswered_since = monotonic_seconds();
+      });
     if_current([this, &coordinator, reply = std::move(reply)]() mutable {
       on_reply(coordinator, std::move(reply));
     });

@@ -57,6 +57,7 @@ class LeaderLine {
   struct Coordinator {
     Address address;
     std::shared_ptr<Link> link;
+    bool has_said_hello = false;  // on that link
     std::optional<double> unanswered_since;
     double repeat_at = 0;  // while it has not answered
     double answered_at = 0;

@@ -5,6 +5,7 @@
 #include <array>
 #include <cmath>
 
+#include "messages/waiting_calls.hpp"
 #include "worker/stand_ins.hpp"
 
 namespace millrace {
@@ -76,6 +77,21 @@ TEST_F(LeaderLineTest, KeepsItsLinkToALeaderThatIsSaidToBeOverrun) {
   EXPECT_EQ(coordinators[0].opened_links, 1);
   coordinators[1].answer(CoordinatorReply{});
   EXPECT_TRUE(beat_until([&] { return coordinators[0].opened_links == 2; }));
+}
+
+TEST_F(LeaderLineTest, KeepsItsPlaceInTheQueueOfABusyCoordinator) {
+  const Descriptor busy = listen_on({"127.0.0.1", 0});
+  LeaderLine caller{{.name = "caller"},
+                    {{{.nodes = {"127.0.0.1", port_of(busy)}}}},
+                    {network, inbox, witness, shelf},
+                    [](const Orders& /*orders*/, bool /*fresh*/) {}};
+  // A link that had been answered would have been given up by then.
+  const double end = monotonic_seconds() + 14;
+  while (monotonic_seconds() < end) {
+    inbox.run(Seconds(0.01));
+    if (caller.delay(false) <= 0) caller.send({});
+  }
+  EXPECT_EQ(waiting_calls(busy.get()), 1);
 }
 
 class Inventories : public LeaderLineTest {
