@@ -87,16 +87,16 @@ void Channel::read() {
     try {
       reader_.commit(count);
     } catch (const LinkError& damage) {
-      return lose(damage.what());
+      return lose(damage.what(), Loss::by_damage);
     } catch (const std::exception& failure) {
-      return lose(failure.what(), true);
+      return lose(failure.what(), Loss::local);
     }
     read();
   });
 }
 
-void Channel::lose(const std::string& why, bool is_local) {
-  if (owner_ != nullptr) owner_->on_lost(why, is_local);
+void Channel::lose(const std::string& why, Loss loss) {
+  if (owner_ != nullptr) owner_->on_lost(why, loss);
 }
 
 std::span<std::uint8_t> Channel::begin_frame(Index size) {

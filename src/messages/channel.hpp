@@ -15,12 +15,17 @@ namespace millrace::inline messages {
 // thread writes only what the kernel had no room for, and does all the reading.
 class Channel final : public std::enable_shared_from_this<Channel>, private FrameReader::Receiver {
  public:
+  enum class Loss {
+    of_link,
+    by_damage,  // to a message on its way here
+    local,      // the fault is this machine's own, such as a lack of memory
+  };
+
   // It hears from the channel on the switchboard's thread, and not after `close`.
   class Owner {
    public:
     virtual void on_message(Tag tag, Message message) = 0;
-    // `is_local`: the fault is this machine's own, such as a lack of memory.
-    virtual void on_lost(const std::string& why, bool is_local) = 0;
+    virtual void on_lost(const std::string& why, Loss loss) = 0;
 
    protected:
     ~Owner() = default;
@@ -43,7 +48,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Fram
   void write();
   void resume_writing();
   void read();
-  void lose(const std::string& why, bool is_local = false);
+  void lose(const std::string& why, Loss loss = Loss::of_link);
   std::span<std::uint8_t> begin_frame(Index size) override;
   void end_frame(Index tag) override;
 

@@ -149,15 +149,16 @@ void Line::on_message(Tag tag, Message message) {
   }
 }
 
-void Line::on_lost(const std::string& why, bool is_local) {
-  if (is_local) return fail(why, std::nullopt);
-  fail(fmt::format("lost the link to rank {}: {}", peer_, why), peer_);
+void Line::on_lost(const std::string& why, Channel::Loss loss) {
+  if (loss == Channel::Loss::local) return fail(why, std::nullopt);
+  fail(fmt::format("lost the link to rank {}: {}", peer_, why), peer_,
+       loss == Channel::Loss::by_damage);
 }
 
-void Line::fail(const std::string& why, std::optional<Rank> suspect) {
+void Line::fail(const std::string& why, std::optional<Rank> suspect, bool by_damage) {
   if (flowing_) {
     failed_ = true;
-    return mesh_->abort(why, suspect);
+    return mesh_->abort(why, suspect, by_damage);
   }
   hang_up();
   if (!is_calling_) call_later(why);

@@ -45,9 +45,9 @@ class Line final : public std::enable_shared_from_this<Line>, private Channel::O
   void hang_up();
   void announce();
   void flow_if_agreed();
-  void fail(const std::string& why, std::optional<Rank> suspect);
+  void fail(const std::string& why, std::optional<Rank> suspect, bool by_damage = false);
   void on_message(Tag tag, Message message) override;
-  void on_lost(const std::string& why, bool is_local) override;
+  void on_lost(const std::string& why, Channel::Loss loss) override;
 
   Switchboard& switchboard_;
   std::shared_ptr<MessagePool> pool_;

@@ -35,6 +35,7 @@ void play_and_report(RankPart& part, Rank rank, WorkerLine& worker, PageReserve&
   } catch (const MeshBroken& error) {
     failed(SolverPhase::broken, error);
     status.suspect = error.suspect;
+    status.by_damage = error.by_damage;
   } catch (const std::exception& error) {
     failed(SolverPhase::crashed, error);
   }

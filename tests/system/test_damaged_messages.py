@@ -1,25 +1,50 @@
 """A message between solvers that is damaged on its way."""
 import os
+import re
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from cluster import Cluster, millrace, read_rows
 
+SETTINGS = dict(time={"steps": 600}, checkpoint={"every_steps": 50}, resources={"layout": [1, 2]})
 
-def test_a_flipped_bit_costs_a_rollback_and_changes_no_result(case, tmp_path):
-    library, mark = tmp_path / "flip_a_bit.so", tmp_path / "flipped"
+
+@pytest.fixture
+def flipping(tmp_path):
+    """The variables under which one message is damaged."""
+    library = tmp_path / "flip_a_bit.so"
     source = Path(__file__).with_name("flip_a_bit.c")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
-    path = case(time={"steps": 600}, checkpoint={"every_steps": 50}, resources={"layout": [1, 2]})
+    return {"LD_PRELOAD": str(library), "FLIP_MARK": str(tmp_path / "flipped")}
+
+
+def test_a_flipped_bit_costs_a_rollback_and_changes_no_result(case, tmp_path, flipping):
+    path = case(**SETTINGS)
 
     millrace("run", path, "--out", tmp_path / "calm")
-    millrace("run", path, "--out", tmp_path / "damaged",
-             env={**os.environ, "LD_PRELOAD": str(library), "FLIP_MARK": str(mark)})
+    millrace("run", path, "--out", tmp_path / "damaged", env={**os.environ, **flipping})
 
-    assert mark.exists()
+    assert Path(flipping["FLIP_MARK"]).exists()
     assert read_rows(tmp_path / "damaged") == read_rows(tmp_path / "calm")
     cluster = Cluster(tmp_path / "damaged" / "cluster").up()
     try:
         assert [job["attempt"] for job in cluster.json("queue")] == [2]
+        assert all("arrived damaged" in node["note"] for node in cluster.nodes(role="worker"))
     finally:
         cluster.down()
+
+
+def test_logs_and_nodes_name_both_ends(start_cluster, case, flipping):
+    with pytest.MonkeyPatch.context() as patch:
+        for name, value in flipping.items():
+            patch.setenv(name, value)
+        cluster = start_cluster(workers=2)
+    job = cluster.submit(case(**SETTINGS))
+    cluster.wait_for(job)
+    [ends] = re.findall(r"a message from (\S+) to (\S+) arrived damaged",
+                        cluster.command("logs", job).stdout)
+    for own, other in (ends, ends[::-1]):
+        [node] = cluster.nodes(name=own, strikes=0)
+        assert f"a message between it and {other} arrived damaged" in node["note"]

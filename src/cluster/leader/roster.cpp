@@ -14,9 +14,9 @@ constexpr double kLeastAgeSeconds = 240;
 
 auto all_but_speed(const WorkerRecord& record) {
   const auto& [info, down, down_since, down_cause, drained, drain_causes, strikes, restarted, slow,
-               slow_since, speed, measured, damaged, orders] = record;
+               slow_since, speed, measured, damaged, orders, garbled] = record;
   return std::tie(info, down, down_since, down_cause, drained, drain_causes, restarted, slow,
-                  slow_since, damaged, orders);
+                  slow_since, damaged, orders, garbled);
 }
 
 bool has_changed(const WorkerRecord& now, const WorkerRecord& before) {

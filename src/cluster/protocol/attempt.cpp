@@ -25,7 +25,7 @@ MILLRACE_JSON_ENUM(SolverPhase, {SolverPhase::starting, "starting"},
                    {SolverPhase::crashed, "crashed"})
 MILLRACE_JSON(PauseTimes, settling, set_up, reading, peers, first_step)
 MILLRACE_JSON(Alarm, step, is_exact, measure)
-MILLRACE_JSON(SolverStatus, phase, reason, suspect, alarm, step, seconds_per_step,
+MILLRACE_JSON(SolverStatus, phase, reason, suspect, by_damage, alarm, step, seconds_per_step,
               busy_seconds_per_step, send_seconds_per_step, save_error, save_error_step, damage,
               is_ready, first_step, phases, takeover, pause, awaits_save)
 MILLRACE_JSON(SolverUpdate, status, rows, shards, notice, attempt)

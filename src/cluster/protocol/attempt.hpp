@@ -174,6 +174,7 @@ struct SolverStatus {
   // When broken, the peer that it lost. After wrong bits or a blow-up, the rank in whose pencil
   // they were found, if that is known.
   std::optional<Rank> suspect;
+  bool by_damage = false;      // in the phase `broken`: a message from the suspect arrived damaged
   std::optional<Alarm> alarm;  // in the phase `wrong_bits`
   Step step;
   bool is_ready = false;           // a successor has set itself up, and has its connections

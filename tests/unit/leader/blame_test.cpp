@@ -66,6 +66,35 @@ TEST(Blame, AJobThatPausesForLostMachinesNamesThemThoughOthersAreOnlyBusy) {
   }
 }
 
+TEST(Blame, TheMachineThatDamagedMessagesHaveInCommonIsNamedAndLeftOut) {
+  Running running(2);
+  World& world = running.world;
+  const std::string faulty = running.status()["nodes"][2];
+  const auto node = [&](const std::string& name) {
+    for (const Json& entry : world.leader().workers())
+      if (entry["name"] == name) return entry;
+    return Json();
+  };
+  std::vector<std::string> senders;
+  for (const Index rank : {0, 1}) {
+    senders.push_back(running.status()["nodes"][rank]);
+    SolverStatus& status = world.machines.all.at(faulty).solvers.front().report.status;
+    status.phase = SolverPhase::broken;
+    status.suspect = Rank(rank);
+    status.by_damage = world.machines.all.at(faulty).has_news = true;
+    running.seconds_to_step_again();
+    world.run_for(60);
+  }
+  EXPECT_THAT(running.status()["nodes"], testing::Not(testing::Contains(faulty)));
+  EXPECT_THAT(node(faulty).value("note", ""), testing::StartsWith("2 messages between it and "));
+  EXPECT_EQ(node(faulty)["strikes"], 0);
+  EXPECT_EQ(node(senders[0])["note"], "a message between it and " + faulty + " arrived damaged");
+
+  world.ask("drain", faulty, {{"undo", true}});
+  EXPECT_EQ(node(faulty)["note"], "");
+  EXPECT_EQ(node(senders[0])["note"], "");
+}
+
 TEST(Blame, TroubleThatHasPassedDoesNotHideALaterStall) {
   Running running(1);
   World& world = running.world;

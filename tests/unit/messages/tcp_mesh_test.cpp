@@ -256,6 +256,7 @@ TEST(TcpMesh, AFlippedBitAnywhereBreaksItAndIsNeverDelivered) {
     const MeshBroken broken = failure_of_waiting(*pair.receiver, Rank(0));
     ASSERT_THAT(broken.what(), testing::HasSubstr("damaged")) << bit;
     ASSERT_EQ(broken.suspect, Rank(0));
+    ASSERT_TRUE(broken.by_damage);
   }
 }
 

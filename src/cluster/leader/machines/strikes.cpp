@@ -1,6 +1,7 @@
 #include "cluster/leader/machines/strikes.hpp"
 
 #include "cluster/leader/machines/drain_causes.hpp"
+#include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/state/events.hpp"
 
 namespace millrace::leader {
@@ -22,6 +23,32 @@ bool has_strike(const Worker& worker, const Strike& strike) {
     return earlier.attempt == strike.attempt &&
            (strike.attempt.attempt != kSlip || earlier.step == strike.step);
   });
+}
+
+Index damaged_messages(const Worker& worker) {
+  Index count = 0;
+  for (const auto& [peer, damaged] : worker.record.garbled) count += damaged;
+  return count;
+}
+
+std::string damage_note(const Worker& worker) {
+  std::set<NodeName> peers;
+  for (const auto& [peer, damaged] : worker.record.garbled) peers.insert(peer);
+  if (peers.empty()) return "";
+  const Index count = damaged_messages(worker);
+  return count == 1
+             ? fmt::format("a message between it and {} arrived damaged", list_of(peers))
+             : fmt::format("{} messages between it and {} arrived damaged", count, list_of(peers));
+}
+
+std::string wrong_bits_note(const Worker& worker) {
+  const std::vector<Strike>& strikes = worker.record.strikes;
+  if (strikes.empty()) return "";
+  const std::string last =
+      fmt::format("at step {} of job {}", strikes.back().step, strikes.back().attempt.job);
+  if (strikes.size() == 1) return fmt::format("it gave wrong bits once, {}", last);
+  return fmt::format("it gave wrong bits {} times, last {}; {}", strikes.size(), last,
+                     way_back(worker));
 }
 
 }  // namespace
@@ -58,6 +85,13 @@ void withdraw_strike(Cluster& cluster, const NodeName& name, const AttemptId& at
   if (std::ssize(strikes) < kStrikesToDrain) end_drain(cluster, *worker, DrainCause::wrong_bits);
 }
 
+void take_damaged_message(Cluster& cluster, Worker& sender, Worker& receiver) {
+  receiver.record.garbled[sender.name()] = ++sender.record.garbled[receiver.name()];
+  cluster.touch(Singleton::roster);
+  blame(cluster, damaged_messages(receiver) > damaged_messages(sender) ? receiver : sender,
+        "a message arrived damaged");
+}
+
 void clear_for_work(Cluster& cluster, Worker& worker) {
   const auto names_it = [&](const Finding& finding) {
     return finding.suspects.name == worker.name();
@@ -65,19 +99,16 @@ void clear_for_work(Cluster& cluster, Worker& worker) {
   for (auto& [id, job] : cluster.jobs)
     if (std::erase_if(job.progress().inquiry.findings, names_it) > 0) cluster.touch(id);
   worker.record.strikes.clear();
+  worker.record.garbled.clear();
+  for (auto& [name, other] : cluster.workers) other.record.garbled.erase(worker.name());
   cluster.touch(Singleton::roster);
   for (const DrainCause cause : {DrainCause::administrator, DrainCause::wrong_bits})
     end_drain(cluster, worker, cause);
 }
 
 std::string strikes_note(const Worker& worker) {
-  const std::vector<Strike>& strikes = worker.record.strikes;
-  if (strikes.empty()) return "";
-  const std::string last =
-      fmt::format("at step {} of job {}", strikes.back().step, strikes.back().attempt.job);
-  if (strikes.size() == 1) return fmt::format("it gave wrong bits once, {}", last);
-  return fmt::format("it gave wrong bits {} times, last {}; {}", strikes.size(), last,
-                     way_back(worker));
+  const std::string wrong_bits = wrong_bits_note(worker), damage = damage_note(worker);
+  return wrong_bits + (wrong_bits.empty() || damage.empty() ? "" : "; ") + damage;
 }
 
 }  // namespace millrace::leader

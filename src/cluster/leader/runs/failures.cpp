@@ -7,6 +7,7 @@
 #include "cluster/leader/jobs/convictions.hpp"
 #include "cluster/leader/machines/claims.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/strikes.hpp"
 #include "cluster/leader/runs/departures.hpp"
 #include "cluster/leader/runs/inquiry.hpp"
 
@@ -85,16 +86,19 @@ Rank heaviest(const std::map<Rank, double>& weights) {
       ->first;
 }
 
+std::optional<Rank> peer_lost_by(const Job& job, Rank rank) {
+  const SolverStatus& status = job.run->statuses[rank.value];
+  const bool is_member =
+      status.suspect && Range{0, std::ssize(job.members())}.contains(status.suspect->value);
+  return status.phase == SolverPhase::broken && is_member ? status.suspect : std::nullopt;
+}
+
 // Each report of a lost peer is an edge between two machines, one of which is at fault. This blames
 // a small set that touches every edge, taking first whoever is in most, and was before.
 std::set<NodeName> blame_for_links(Cluster& cluster, Job& job) {
   std::vector<std::pair<Rank, Rank>> edges;  // accuser and accused
-  for (Rank rank; rank.value < std::ssize(job.members()); ++rank) {
-    const SolverStatus& status = job.run->statuses[rank.value];
-    if (status.phase == SolverPhase::broken && status.suspect &&
-        Range{0, std::ssize(job.members())}.contains(status.suspect->value))
-      edges.emplace_back(rank, *status.suspect);
-  }
+  for (Rank rank; rank.value < std::ssize(job.members()); ++rank)
+    if (const std::optional<Rank> peer = peer_lost_by(job, rank)) edges.emplace_back(rank, *peer);
   std::set<Rank> ends;
   for (const auto& [accuser, accused] : edges) ends.insert({accuser, accused});
   const std::map<Rank, double> suspicions = suspect(job, ends);
@@ -120,7 +124,21 @@ std::set<NodeName> blame_for_links(Cluster& cluster, Job& job) {
   return blamed;
 }
 
+// Returns the attempt's cause, if a message was damaged. That explains any other lost links.
+std::optional<std::string> blame_for_damage(Cluster& cluster, Job& job) {
+  std::optional<std::string> cause;
+  for (Rank rank; rank.value < std::ssize(job.members()); ++rank) {
+    const std::optional<Rank> peer = peer_lost_by(job, rank);
+    if (!peer || !job.run->statuses[rank.value].by_damage) continue;
+    Worker &sender = worker_at(cluster, job, *peer), &receiver = worker_at(cluster, job, rank);
+    take_damaged_message(cluster, sender, receiver);
+    cause = fmt::format("a message from {} to {} arrived damaged", sender.name(), receiver.name());
+  }
+  return cause;
+}
+
 void end_broken(Cluster& cluster, Job& job, Rank witness) {
+  if (const auto cause = blame_for_damage(cluster, job)) return fail_attempt(cluster, job, *cause);
   const std::set<NodeName> blamed = blame_for_links(cluster, job);
   fail_attempt(cluster, job,
                blamed.empty() ? std::string(job.run->statuses[witness.value].reason)
@@ -128,8 +146,8 @@ void end_broken(Cluster& cluster, Job& job, Rank witness) {
 }
 
 bool accuses_a_silent_worker(Cluster& cluster, const Job& job, Rank witness) {
-  const std::optional<Rank>& suspect = job.run->statuses[witness.value].suspect;
-  if (!suspect || !Range{0, std::ssize(job.members())}.contains(suspect->value)) return false;
+  const std::optional<Rank> suspect = peer_lost_by(job, witness);
+  if (!suspect) return false;
   const Worker& accused = worker_at(cluster, job, *suspect);
   return accused.heard && !is_responsive(cluster, accused);
 }

@@ -46,7 +46,7 @@ MILLRACE_JSON(Strike, attempt, step)
 MILLRACE_JSON_ENUM(DrainCause, {DrainCause::administrator, "administrator"},
                    {DrainCause::wrong_bits, "wrong_bits"}, {DrainCause::notice, "notice"})
 MILLRACE_JSON(WorkerRecord, drain_causes, strikes, orders, info, down, drained, restarted, slow,
-              slow_since, measured, damaged, speed, down_since, down_cause)
+              slow_since, measured, damaged, speed, down_since, down_cause, garbled)
 MILLRACE_JSON(Usage, seconds, recent_seconds)
 MILLRACE_JSON(Charge, attempt, seconds)
 MILLRACE_JSON(FailureCount, failures, machine_seconds)

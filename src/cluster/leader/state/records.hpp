@@ -358,6 +358,9 @@ struct WorkerRecord {
   double measured = 0;    // the steady date of that
   Index damaged = 0;      // copies found missing or wrong on it
   TakenOrders orders;
+  // Messages that were damaged on their way from it or to it, by the other end, until either is
+  // cleared.
+  std::map<NodeName, Index> garbled;
 };
 
 struct Usage {
