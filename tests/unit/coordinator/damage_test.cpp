@@ -79,10 +79,11 @@ struct Filled {
     write_file_durably(database(index), bytes_of(contents));
   }
 
+  // In place, since a running coordinator clears temporary files away.
   void flip(const Path& file) {
     std::string contents = read_file(file);
     contents[random() % contents.size()] ^= 1;
-    write_file_durably(file, bytes_of(contents));
+    ASSERT_TRUE(std::fstream(file, std::ios::in | std::ios::out) << contents << std::flush);
   }
 
   void expect_whole(int index) {
