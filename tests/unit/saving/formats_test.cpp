@@ -28,7 +28,7 @@ Bytes mutate(ByteView valid, std::mt19937& random) {
 TEST(Formats, NoMutationOfAManifestRequestOrShardIsMisread) {
   const SavingFuzzTargets targets;
   std::mt19937 random(7);
-  ASSERT_NO_THROW(parse_storage_request(targets.valid_request()));
+  ASSERT_NO_THROW(targets.parse_with_sum(targets.valid_request()));
   ASSERT_TRUE(targets.shard(targets.valid_shard()));
   for (int trial = 0; trial < 2000; ++trial) {
     ASSERT_TRUE(targets.manifest(mutate(targets.valid_manifest(), random))) << trial;

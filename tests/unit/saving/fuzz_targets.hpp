@@ -44,10 +44,18 @@ class SavingFuzzTargets {
     return true;
   }
 
+  // Adds the checksum that a sender would, or no changed request would reach the other checks.
+  static StorageRequest parse_with_sum(ByteView input) {
+    Json message = parse_cbor(input);
+    message["sum"] = checksum(Json::to_cbor(message));
+    return parse_storage_request(Json::to_cbor(message));
+  }
+
   // A request names a file two levels inside the folder, and only chunks of that file.
   static bool request(ByteView input) {
     try {
-      const StorageRequest request = parse_storage_request(input);
+      const StorageRequest request = parse_with_sum(input);
+      if (request.verb == StorageVerb::rekey) return true;  // it names no file
       const Path path = Path(request.copy.name()).lexically_normal();
       return path.is_relative() && std::distance(path.begin(), path.end()) == 2 &&
              DatasetId::parse(path.begin()->string()) == request.copy.shard.dataset &&
