@@ -35,11 +35,23 @@ bool is_nearly_done(const Job& job) {
   return left && *left < kNearlyDoneSeconds + 2 * job.run->estimate.seconds_per_save;
 }
 
-void grow(Round& round, Job& job, const Workers& idle) {
+// A takeover needs the memory for a rank's old solver and its new one at once. On a host that lacks
+// that, only a restart can part ranks that share a worker.
+bool must_restart_to_spread(const Job& job, const Workers& idle, Room& room) {
+  return job.next.attempt->machines() < std::ssize(job.members()) &&
+         std::ranges::none_of(
+             idle, [&](Worker* worker) { return room.take(*worker, job.run->estimate); });
+}
+
+void grow(Round& round, Job& job, const Workers& idle, Room beside_it) {
+  if (idle.empty()) return;
   const Index ranks = std::ssize(job.members());
-  const Index worth_having = std::min(full_count(job), ranks + ceil_div(ranks, 10));
-  const double gain = 1 - static_cast<double>(ranks) / static_cast<double>(worth_having);
-  if (idle.empty() || gain <= 0 || !may_grow(round.cluster, job, gain) ||
+  const Index has =
+      must_restart_to_spread(job, idle, beside_it) ? job.next.attempt->machines() : ranks;
+  const Index worth_having =
+      std::min(full_count(job), has < ranks ? ranks : ranks + ceil_div(ranks, 10));
+  const double gain = 1 - static_cast<double>(has) / static_cast<double>(worth_having);
+  if (gain <= 0 || !may_grow(round.cluster, job, gain) ||
       round.cluster.now - job.run->began < kLeastRunSeconds || is_nearly_done(job))
     return;
   // The next attempt would leave out the members that are slow.
@@ -67,9 +79,9 @@ void improve(Round& round, Job& job, const Workers& idle, Room room) {
     return stop_at_save(round.cluster, job, Stop::restart, *why);
   // A move waits for a save in flight, so it would turn a delay of saves into one of steps.
   if (!job.run->save_trouble.empty() && !must_move(job)) return;
-  place_ranks(round.cluster, job, idle, std::move(room));
+  place_ranks(round.cluster, job, idle, room);
   if (job.run && !job.next.attempt->takeover && job.life().stop() == Stop::none)
-    grow(round, job, idle);
+    grow(round, job, idle, std::move(room));
 }
 
 // Only a job that must move may take from another's reserve, which borrowers are stopped to refill.
