@@ -36,7 +36,7 @@ Make these again. They need no new run:
 
 ### Upgrade steps
 
-For a cluster ([docs/cluster.md](../docs/cluster.md) has the whole procedure):
+For a cluster ([docs/cluster.md](../docs/operations/cluster.md) has the whole procedure):
 
 - Restart the coordinators first, then the workers, and give users the new client; the old one cannot `pack`. A job that was paused with `saved_step` below `step`
   needs `pause` once more before its workers restart. `protection` may read low for a while, as copies are checked.
@@ -69,7 +69,7 @@ For scripts:
 
 ### Changed
 
-- One rule decides whether a job stays, takes spares, doubles ranks up or shrinks ([slow machines](../docs/slow-machines.md)). A move needs no save, and spares keep a solver ready.
+- One rule decides whether a job stays, takes spares, doubles ranks up or shrinks ([slow machines](../docs/operations/slow-machines.md)). A move needs no save, and spares keep a solver ready.
 - The step also follows the errors that it is seen to make. Resolved turbulence keeps its step, and coarse grids get one up to 1.55 times longer. A stored start begins at a quarter of the step.
 - A stored start is converted from its own case to the new one; `scale = 1` keeps it as it is. Stably stratified flows start near their steady state.
 - The verdict names what is still changing, and a job that convergence ended says so.
@@ -77,9 +77,9 @@ For scripts:
 
 ### Added
 
-- [Mixed precision](../docs/precision.md): `[solver] precision = "mixed"`, and `bench --precision`. Results name their precision, and `plan` gives the time in both.
+- [Mixed precision](../docs/accuracy/precision.md): `[solver] precision = "mixed"`, and `bench --precision`. Results name their precision, and `plan` gives the time in both.
   `[solver] far_field` accepts `"auto"` and `"exact"`, which change nothing.
-- For [stable boundary layers](../docs/stable-layer.md): a scalar's `initial`, wall values and fluxes that change in time, `[sponge]`, `cases/cooled_ekman500.toml`, aligned planes, and `inflow`.
+- For [stable boundary layers](../docs/research/stable-layer.md): a scalar's `initial`, wall values and fluxes that change in time, `[sponge]`, `cases/cooled_ekman500.toml`, aligned planes, and `inflow`.
 - Surface-layer results in the files and the report, for old jobs too. Every dataset has `units` and `long_name`.
 - `millrace.open_sweep` and `Results.tree()`. `compare` labels curves by the keys that differ, and `plan` takes `--set`.
 - The live page gives a down coordinator's cause, which ones to start, and a job's progress. `logs` gives the parts of each pause.
@@ -119,7 +119,7 @@ Export these again. They need no new run:
 
 ### Upgrade steps
 
-For a cluster ([docs/cluster.md](../docs/cluster.md) has the whole procedure):
+For a cluster ([docs/cluster.md](../docs/operations/cluster.md) has the whole procedure):
 
 - `pause` every running job, and check that its `saved_step` equals its `step`. Restart the coordinators, one at a
   time, then the workers, and `resume`. A job that was cut off with unsaved steps needs `resume --new-realisation`.
@@ -185,12 +185,12 @@ Besides the faults in the tables above:
 ### Added
 
 - Open channels, moving and oscillating walls, rotation, a geostrophic wind, a canopy, and up to four scalars with buoyancy
-  ([docs/flows.md](../docs/flows.md)).
+  ([docs/flows.md](../docs/research/flows.md)).
 - A verdict on convergence, `until_converged`, spectra at every height, correlations, probability densities, quadrants and
-  `compare` ([docs/statistics.md](../docs/statistics.md)).
+  `compare` ([docs/statistics.md](../docs/research/statistics.md)).
 - Exports and uploads straight between client and workers, over TLS; `export --part` and `--aligned`; `check`; `pack` and
   `unpack`; snapshots at an interval; planes with a start, variables, a precision and even times.
-- `submit --set`, `--sweep` and `--after`; `amend`; `logs`; `resume --new-realisation`; a [Python package](../docs/python.md).
+- `submit --set`, `--sweep` and `--after`; `amend`; `logs`; `resume --new-realisation`; a [Python package](../docs/research/python.md).
 - Spares that take over a slow or draining machine's rank while the others keep their processes and links.
 - Rolling upgrades, TLS for heartbeats and orders, a hook for jobs that end, and a package that runs with glibc 2.34.
 - A live page that works on any coordinator, with an address and a history for each job.

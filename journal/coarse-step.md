@@ -24,7 +24,7 @@ bound of 2% or past it, and the limit is 0.7. That is 1.4 to 1.5 times the step 
 
 ## The ensembles again, with the final constants
 
-[step-error.md](../docs/step-error.md) now has shorter ensembles in mixed precision, with the frame at 0.77. These were the earlier, longer ones, in double with the frame at 0.72, in the same columns.
+[step-error.md](../docs/accuracy/step-error.md) now has shorter ensembles in mixed precision, with the frame at 0.77. These were the earlier, longer ones, in double with the frame at 0.72, in the same columns.
 The two sets agree within about two standard errors. The wall's error in the large box at Re_tau 180 and in the boxes at 550 is now at the aim of 2%, so the step has no room left to grow.
 
 | Box | dx | Step | Time units | Friction velocity | Worst velocity | dv/dx at the wall | Worst gradient in the core |

@@ -104,7 +104,7 @@ In a takeover, a difference between the sums could be either machine's. It is re
 
 ## The result
 
-[The manual](../docs/wrong-bits.md#how-many-flips-get-through) has the counts: 0 of 331 got through on small pencils, and 1 of 325 on
+[The manual](../docs/operations/wrong-bits.md#how-many-flips-get-through) has the counts: 0 of 331 got through on small pencils, and 1 of 325 on
 the large. Before the sheets were summed it was 4 of 226 and 4 of 78. The large trials ran on a build that did not yet check the
 step's own tables or its divergence. In all four cases, the rows and shards of an undisturbed run were 0.3.0's when the first checks
 were added, and did not change with those of the step or the sheets. The aim of 4% is missed.

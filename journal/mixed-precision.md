@@ -71,5 +71,5 @@ It has to wait for the halo, because the correction knows phi only behind a bloc
   0.8 wide, p differs by 0.016 to 0.033 of what halving dt does, while the velocity differs by 0.0003.
 - A tiny disturbance on top of finite eddies is lost, as in any float code.
 
-[precision.md](../docs/precision.md) has the present figures. The solve, the ghosts, the saves and the statistics have entries of their own:
+[precision.md](../docs/accuracy/precision.md) has the present figures. The solve, the ghosts, the saves and the statistics have entries of their own:
 [float-solve.md](float-solve.md), [ghost-coding.md](ghost-coding.md), [split-saves.md](split-saves.md) and [statistics-in-float.md](statistics-in-float.md).

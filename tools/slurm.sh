@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs one case through as many Slurm allocations as it needs; docs/slurm.md describes it.
+# Runs one case through as many Slurm allocations as it needs. See docs/operations/slurm.md.
 # The package has it as bin/millrace-slurm. A batch script ends by exec of it, so that Slurm's
 # signals reach it. It also runs itself on the nodes, under srun.
 set -eu

@@ -12,4 +12,4 @@ the velocity leaves.
 
 **Test.** The `wrong_bits_test.cpp` of each layer, and `test_random_flips.py`.
 
-**Cost.** [4 to 35% of a step](../../docs/wrong-bits.md#the-cost), and rows are shown one step later.
+**Cost.** [4 to 35% of a step](../../docs/operations/wrong-bits.md#the-cost), and rows are shown one step later.

@@ -1,4 +1,4 @@
-// How long a step may be. docs/numerics.md states the rule.
+// How long a step may be. docs/accuracy/numerics.md states the rule.
 #pragma once
 
 #include "case/case.hpp"

@@ -13,7 +13,7 @@ class MessageTrace {
   explicit MessageTrace(Team& team);
 
   void note_step();
-  // Writes `folder`/rank-N.csv, as docs/measuring.md describes it.
+  // Writes `folder`/rank-N.csv, as docs/operations/measuring.md describes it.
   void write(const Path& folder) const;
 
  private:

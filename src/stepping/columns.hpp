@@ -1,4 +1,4 @@
-// The columns of the diagnostics that only some flows have. docs/flows.md lists them.
+// The columns of the diagnostics that only some flows have. docs/research/flows.md lists them.
 #pragma once
 
 #include "case/row.hpp"

@@ -1,4 +1,5 @@
-// Gives each input to the frame, handshake and bundle readers. docs/testing.md says how to run it.
+// Gives each input to the frame, handshake and bundle readers. docs/development/testing.md says how
+// to run it.
 #include <cstdlib>
 
 #include "messages/fuzz_targets.hpp"

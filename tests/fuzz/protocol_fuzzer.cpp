@@ -1,4 +1,5 @@
-// Gives each input to the readers of control messages. docs/testing.md says how to run it.
+// Gives each input to the readers of control messages. docs/development/testing.md says how to run
+// it.
 #include <cstdlib>
 
 #include "solver/fuzz_targets.hpp"

@@ -1,4 +1,4 @@
-// The input's first byte chooses the reader. docs/testing.md says how to run it.
+// The input's first byte chooses the reader. docs/development/testing.md says how to run it.
 #include <cstdlib>
 
 #include "saving/fuzz_targets.hpp"

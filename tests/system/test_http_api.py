@@ -172,7 +172,7 @@ def test_a_local_cluster_listens_on_loopback_and_keeps_its_secrets_from_other_us
 
 
 def test_the_example_in_the_manual_runs(cluster):
-    manual = (ROOT / "docs" / "http-api.md").read_text()
+    manual = (ROOT / "docs/development/http-api.md").read_text()
     example = re.search("```python\n(.*?)```", manual, re.DOTALL)[1]
     command = [sys.executable, "-c", example, cluster.folder, "1"]
     output = subprocess.check_output(command, text=True)

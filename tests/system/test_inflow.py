@@ -156,7 +156,7 @@ def test_plan_takes_set_and_says_which_way_is_up():
 @pytest.mark.parametrize("night, left_out", [
     (False, ""), (True, ""), (True, "--set statistics.start_time=0")])
 def test_the_worked_page_runs_on_a_small_grid(tmp_path, night, left_out):
-    page = (ROOT / "docs" / "stable-layer.md").read_text().replace(left_out, "")
+    page = (ROOT / "docs/research/stable-layer.md").read_text().replace(left_out, "")
     for large, small in (("[128, 64, 96]", "[24, 24, 16]"), ("end_time = 4000.0", "end_time = 3.0"),
                          ("end_time=20", "end_time=1.25")):
         assert large in page

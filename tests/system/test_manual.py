@@ -9,8 +9,8 @@ import pytest
 
 from cluster import BINARY, ROOT, millrace, read_summary
 
-CASE_FILES = (ROOT / "docs" / "case-files.md").read_text()
-COMMANDS = (ROOT / "docs" / "commands.md").read_text()
+CASE_FILES = (ROOT / "docs/research/case-files.md").read_text()
+COMMANDS = (ROOT / "docs/research/commands.md").read_text()
 
 
 def examples(page, language):
@@ -25,7 +25,7 @@ def test_the_example_case_and_its_additions_are_accepted(tmp_path):
 
 @pytest.mark.parametrize("number", range(4), ids=["surface layer", "farm", "rough", "gust"])
 def test_each_example_flow_is_accepted(tmp_path, number):
-    cases = examples((ROOT / "docs" / "flows.md").read_text(), "toml")
+    cases = examples((ROOT / "docs/research/flows.md").read_text(), "toml")
     (tmp_path / "case.toml").write_text(cases[number])
     assert millrace("plan", tmp_path / "case.toml").stderr == ""
 
@@ -55,7 +55,7 @@ def test_the_example_plots_show_a_profile_from_the_wall_to_y_0(case, tmp_path, t
     count = ("import matplotlib.pyplot as plt\n"
              "print(*(len(line.get_xdata()) for axes in plt.gcf().axes for line in axes.lines"
              " if axes.get_xscale() == 'log'))")
-    for code in (*examples((ROOT / "docs" / "outputs.md").read_text(), "python"),
+    for code in (*examples((ROOT / "docs/research/outputs.md").read_text(), "python"),
                  (ROOT / "tools" / "plot_results.py").read_text()):
         printed = subprocess.check_output([sys.executable, "-c", code + count, "out", "a.png"],
                                           cwd=tmp_path, env={**os.environ, "MPLBACKEND": "agg"})
@@ -64,7 +64,7 @@ def test_the_example_plots_show_a_profile_from_the_wall_to_y_0(case, tmp_path, t
 
 def test_the_examples_that_take_a_finished_job_run(start_cluster, case, tmp_path):
     def page(name):
-        return (ROOT / "docs" / f"{name}.md").read_text()
+        return next(ROOT.glob(f"docs/*/{name}.md")).read_text()
     path = case(grid={"size": [6.0, 2.0, 3.0], "cells": [16, 24, 16]}, time={"steps": 200},
                 statistics={"start_time": 0.0})
     path.write_text("\n".join([path.read_text(), *examples(page("precision"), "toml")]))
@@ -87,7 +87,7 @@ def test_the_examples_that_take_a_finished_job_run(start_cluster, case, tmp_path
 
 
 def test_the_tutorial_runs_on_small_grids(tmp_path):
-    page = (ROOT / "docs" / "tutorial.md").read_text()
+    page = (ROOT / "docs/research/tutorial.md").read_text()
     for large, small in (("[64, 96, 64]", "[12, 24, 12]"), ("[80,128,80]", "[16,24,16]"),
                          ("end_time = 100.0", "end_time = 2.0"), ("end_time=3000", "end_time=4")):
         assert large in page
@@ -121,7 +121,7 @@ def anchors_in(page):
 def test_every_link_leads_somewhere():
     broken = [
         (page.name, target.name, anchor)
-        for pattern in ("*.md", "changelog/*.md", "docs/*.md", "journal/*.md")
+        for pattern in ("*.md", "changelog/*.md", "docs/**/*.md", "journal/*.md")
         for page in ROOT.glob(pattern)
         for target, anchor in links_in(page)
         if not target.exists() or (anchor and anchor not in anchors_in(target))
@@ -130,14 +130,14 @@ def test_every_link_leads_somewhere():
 
 
 def test_every_script_that_an_example_calls_can_be_run():
-    manual = "".join(page.read_text() for page in ROOT.glob("docs/*.md"))
+    manual = "".join(page.read_text() for page in ROOT.glob("docs/**/*.md"))
     scripts = re.findall(r"^\w+/[\w/]+\.(?:py|sh)", "".join(examples(manual, "sh")), re.MULTILINE)
     assert scripts and [name for name in scripts if not os.access(ROOT / name, os.X_OK)] == []
 
 
 def test_the_readme_lists_every_page():
     listed = {target for target, _ in links_in(ROOT / "README.md")}
-    assert {page.resolve() for page in ROOT.glob("docs/*.md")} - listed == set()
+    assert {page.resolve() for page in ROOT.glob("docs/**/*.md")} - listed == set()
 
 
 def commands_under(*words):

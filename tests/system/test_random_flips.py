@@ -1,4 +1,4 @@
-"""A short campaign of random flips in real solvers' memory. docs/wrong-bits.md has the long one."""
+"""A short campaign of random flips in real solvers' memory."""
 import json
 import os
 import subprocess

@@ -1,6 +1,6 @@
 """Workers that relay for others are killed, frozen and cut off during saves and recoveries.
 
-docs/testing.md says how to run it on hundreds of workers.
+docs/development/testing.md says how to run it on hundreds of workers.
 """
 
 import json

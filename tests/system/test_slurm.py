@@ -54,7 +54,7 @@ LAST_OF_AN_ARRAY = {"SLURM_ARRAY_JOB_ID": "7", "SLURM_ARRAY_TASK_ID": "3"}
 
 
 def batch_script():
-    manual = (ROOT / "docs" / "slurm.md").read_text()
+    manual = (ROOT / "docs/operations/slurm.md").read_text()
     return re.search(r"```sh\n(#!/bin/bash\n#SBATCH.*?)```", manual, re.DOTALL)[1]
 
 

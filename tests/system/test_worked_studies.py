@@ -1,4 +1,4 @@
-"""The studies of docs/flows.md run as written, but on small grids and for a short time."""
+"""The studies of docs/research/flows.md run as written, but on small grids and for a short time."""
 
 import os
 import subprocess
@@ -9,7 +9,7 @@ import pytest
 from cluster import BINARY, ROOT, millrace, read_summary
 from test_manual import examples
 
-PAGE = (ROOT / "docs" / "flows.md").read_text()
+PAGE = (ROOT / "docs/research/flows.md").read_text()
 SMALLER = {
     "farm": {"[96, 48, 96]": "[64, 24, 48]", "300.0": "2.0", "60.0": "0.0"},
     "rough": {"[96, 50, 32]": "[36, 24, 12]", "30.0": "0.2", "= 8.0": "= 0.0"},

@@ -1,5 +1,5 @@
 // A user's own forces, drags and sources, from maps that stand in the walls' frame.
-// docs/equations.md states them.
+// docs/accuracy/equations.md states them.
 #pragma once
 
 #include "case/map_keys.hpp"

@@ -1,4 +1,4 @@
-// Wind turbines, as filtered actuator discs. docs/equations.md states the model, and
+// Wind turbines, as filtered actuator discs. docs/accuracy/equations.md states the model, and
 // journal/turbines.md the choices behind it.
 #pragma once
 

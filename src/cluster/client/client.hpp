@@ -1,4 +1,5 @@
-// Requests to a cluster's HTTP API (docs/http-api.md), sent to whichever coordinator leads.
+// Requests to a cluster's HTTP API (docs/development/http-api.md), sent to whichever coordinator
+// leads.
 #pragma once
 
 #include <functional>

@@ -25,7 +25,7 @@ class Rekeyer {
   // Has keys replaced until the cluster has one of that generation. The nodes in `without` are not
   // waited for, while this coordinator leads.
   void ask(Index generation, std::set<NodeName> without);
-  // As in docs/http-api.md.
+  // As in docs/development/http-api.md.
   Json progress() const;
 
  private:

@@ -10,7 +10,7 @@ Index protocol_in(ByteView frame) { return parse_cbor(frame).value("protocol", I
 std::string mismatch(Index workers, Index coordinators) {
   return fmt::format(
       "this worker speaks protocol {}, and a coordinator speaks protocol {}, so they cannot work "
-      "together. Install the newer millrace on the {}; docs/upgrading.md has the steps",
+      "together. Install the newer millrace on the {}; docs/operations/upgrading.md has the steps",
       workers, coordinators, workers < coordinators ? "worker" : "coordinators");
 }
 

@@ -1,5 +1,5 @@
 // The folder in which a cluster keeps a job. Each *generation* in it is a pack whose shards and
-// rows have files of their own, which generations share. docs/formats.md has the names.
+// rows have files of their own, which generations share. docs/development/formats.md has the names.
 #pragma once
 
 #include <array>

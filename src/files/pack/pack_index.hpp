@@ -1,4 +1,5 @@
-// A pack: all that a job needs to go on in another cluster. docs/formats.md gives the format.
+// A pack: all that a job needs to go on in another cluster. docs/development/formats.md gives the
+// format.
 #pragma once
 
 #include "base/json.hpp"

@@ -1,5 +1,6 @@
-// One step of `rk3-one-solve` on a whole grid, written to be checked against docs/numerics.md. It
-// is a hundred times slower than the real step, which the tests hold to it.
+// One step of `rk3-one-solve` on a whole grid, written to be checked against
+// docs/accuracy/numerics.md. It is a hundred times slower than the real step, which the tests hold
+// to it.
 #pragma once
 
 #include "physics/band.hpp"

@@ -1,4 +1,4 @@
-// The terms of docs/equations.md, for one field in one cell. Each is written straight
+// The terms of docs/accuracy/equations.md, for one field in one cell. Each is written straight
 // from the case, and shares nothing with the real step, so that a fault in either shows.
 #pragma once
 

@@ -1,4 +1,4 @@
-// The actuator discs of docs/equations.md, written straight from the case.
+// The actuator discs of docs/accuracy/equations.md, written straight from the case.
 #pragma once
 
 #include "case/terms/reach.hpp"

@@ -1,5 +1,6 @@
 // Each block solves alone, as if its own ends met. The traces of that solution tell the blocks
-// which charges, or sources at their faces, make it the true one. docs/pressure.md has a drawing.
+// which charges, or sources at their faces, make it the true one. docs/development/pressure.md has
+// a drawing.
 #include "pressure/surface/surface_solver.hpp"
 
 #include <optional>

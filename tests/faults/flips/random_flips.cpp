@@ -1,6 +1,7 @@
 // Runs a case again and again on real solver processes, whose workers and leader it plays. In each
 // trial it flips one random bit of one solver's own memory, at a random moment. Then it compares
-// all that leaves the solvers with what left them in an undisturbed run. See docs/wrong-bits.md.
+// all that leaves the solvers with what left them in an undisturbed run. See
+// docs/operations/wrong-bits.md.
 
 #include <CLI/CLI.hpp>
 

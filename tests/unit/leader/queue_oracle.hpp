@@ -1,4 +1,4 @@
-// Holds a simulated cluster to the rules of docs/queue.md, by what its users can see.
+// Holds a simulated cluster to the rules of docs/research/queue.md, by what its users can see.
 #pragma once
 
 #include "leader/world.hpp"

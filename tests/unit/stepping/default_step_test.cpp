@@ -1,4 +1,4 @@
-// Flows that no limit on speed or shear keeps within the errors of docs/step-error.md.
+// Flows that no limit on speed or shear keeps within the errors of docs/accuracy/step-error.md.
 #include <cmath>
 #include <numbers>
 

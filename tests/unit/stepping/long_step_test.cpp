@@ -1,4 +1,4 @@
-// The step that turbulence takes: see docs/numerics.md.
+// The step that turbulence takes: see docs/accuracy/numerics.md.
 #include <cmath>
 
 #include "case/step_size.hpp"

@@ -1,4 +1,5 @@
-// Random grids, flows and stored starts at the default step. docs/step-error.md has longer scans.
+// Random grids, flows and stored starts at the default step. docs/accuracy/step-error.md has longer
+// scans.
 #include <cmath>
 #include <cstdlib>
 #include <numbers>

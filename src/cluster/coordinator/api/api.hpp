@@ -1,4 +1,4 @@
-// The HTTP API of docs/http-api.md: routes, tokens and limits.
+// The HTTP API of docs/development/http-api.md: routes, tokens and limits.
 #pragma once
 
 #include <semaphore>

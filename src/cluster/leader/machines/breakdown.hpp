@@ -6,7 +6,7 @@
 
 namespace millrace::leader {
 
-// Null until every rank has timed some steps. docs/status.md gives its members.
+// Null until every rank has timed some steps. docs/research/status.md gives its members.
 Json breakdown_view(const Job& job);
 
 // Logs the longest that any rank spent on each part of a start or a takeover, once all have said.

@@ -1,4 +1,4 @@
-// Clients' changes. docs/http-api.md gives the actions and their bodies.
+// Clients' changes. docs/development/http-api.md gives the actions and their bodies.
 #pragma once
 
 #include <functional>

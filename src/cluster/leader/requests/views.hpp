@@ -1,4 +1,4 @@
-// The cluster as clients see it. docs/status.md describes the fields.
+// The cluster as clients see it. docs/research/status.md describes the fields.
 #pragma once
 
 #include "base/json_fwd.hpp"

@@ -1,4 +1,4 @@
-// The workers as clients see them. docs/http-api.md describes the fields.
+// The workers as clients see them. docs/development/http-api.md describes the fields.
 #pragma once
 
 #include "cluster/leader/state/cluster.hpp"

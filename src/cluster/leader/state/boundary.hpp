@@ -40,7 +40,8 @@ struct Batch {
   std::vector<LogChange> logs;
 };
 
-// A client's change, already authenticated. docs/http-api.md gives the actions and their bodies.
+// A client's change, already authenticated. docs/development/http-api.md gives the actions and
+// their bodies.
 struct Request {
   std::string user;
   bool administrator = false;
