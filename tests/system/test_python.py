@@ -27,7 +27,8 @@ def test_the_installed_package_runs_the_manuals_study(start_cluster, case, tmp_p
     assert (tmp_path / "site" / "millrace" / "py.typed").exists()
     # So it installs for a user who cannot write there.
     assert before == {path: path.stat().st_mtime_ns for path in (source, *source.rglob("*"))}
-    (study,) = re.findall(r"```python\n(.*?)```", (ROOT / "docs/research/python.md").read_text(), re.S)
+    page = (ROOT / "docs/research/python.md").read_text()
+    (study,) = re.findall(r"```python\n(.*?)```", page, re.S)
     checks = """
 assert u_mean.dims == ("re_bulk", "y") and list(u_mean.re_bulk) == [3000, 4000]
 assert u.shape == (2, 24, 16) and list(u.time) == [2.0625, 4.125] and u.notnull().all()

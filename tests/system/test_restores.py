@@ -1,4 +1,4 @@
-"""Backups, sole survivors and folders that are put back, as docs/operations/coordinators.md has them."""
+"""Backups, sole survivors and folders that are put back, as the manual has them."""
 
 import json
 import os
