@@ -81,3 +81,15 @@ limit of 2.6 should seldom bind. That is an estimate. No box above 71 million po
 With the long step and both cures, those 71 million points took steps of 0.0083 near time 0.8, where 4.4 million took about 0.011. The larger box's broad lag is 106 to 108 then, which
 allows just that. So on such cells the limit of 0.9 on the broad lag takes the long step's gain. The run at 0.0115 had a broad lag of 1.23 and stayed sound, so that limit is the next to try.
 [thin-cells.md](thin-cells.md) goes on from here, with larger boxes.
+
+## Figures that left the manual
+
+This is the mean step at Re_tau 1000, in one run each from a `synthetic` start to about time 3. The cells are 8.2 by 3.7 wall
+units, with 512 in y, and the precision is mixed. `millrace plan` expects 0.0121.
+
+| First cell, in wall units | 71 million points | 604 million | 2.1 billion |
+| --- | --- | --- | --- |
+| 0.2 | 0.0115 | | |
+| 0.3 | 0.0115 | 0.0111 | 0.0113 |
+| 1 | 0.0115 | | |
+| A `"natural"` grid | 0.0116 | 0.0113 | |

@@ -121,3 +121,32 @@ and the leader only copies it.
 A first version stored "ended here" in the save and judged again on restoring. A job could then end
 without a step, at a save that already existed. The leader now remembers the target that was met, and
 a restored job always steps on to the next window.
+
+## Rules that left the manual
+
+As of 0.4.0, an average has converged when all of these hold:
+
+- The average spans 15 turnovers, which is the least that gives an honest error bar.
+- The relative standard error of the friction velocity is at most 0.5%, or the case's `time.until_converged`. A fixed
+  pressure gradient sets the friction, so there the bulk velocity's error is tested, unless the walls slide past each
+  other, the flow rotates about y, or it has turbines or `[[forces]]`.
+- The total shear stress, which is a straight line in a steady flow, departs from that line by at most 2% of the wall
+  stress. The limit is four times `until_converged`, if that is more. With walls that slide past each other or rotation
+  about y, that is the vector along x and z, unless the span has samples of a release that did not keep vw.
+- No pairs of time and value change the drive within the span. `until_converged` also waits for their last change.
+- The transient ended in the first half of the run.
+- Nothing drifts by more than four of its standard errors, or by fewer if there are under seven [batches](../docs/research/convergence.md#error-bars).
+  That is tested for the friction, the bulk velocity, the turbulent energy, the walls' transfer of buoyancy, the mean
+  square of the velocity's and each scalar's profile, and each scalar's mean, measured from the walls that hold a value.
+- If the bulk velocity is free, its change over the span takes up no larger a share of the driving force than the limit
+  on the friction's error. Nor does the change of such a scalar's mean take up a larger share of its flux.
+- The flow is turbulent, or convects. That means that, in the latest window, the mean square of v is over a millionth of
+  u_tau².
+
+Under a fixed pressure gradient the bulk velocity wanders for longer than a batch lasts. Its error is therefore taken from
+its ratio to the friction velocity, which forgets quickly. The relative error of `u_mean` is at least as large.
+The bulk along z wanders likewise under any drive, unless there is rotation about y. Its error comes from its angle to the walls'
+stress, and sets the least error of `w_mean`. Both rules also hold in [local averages](../docs/research/statistics.md#averages-that-keep-x-z-or-a-phase).
+
+A job with `until_converged` would tend to end on an estimate that is low by luck. So the error that is tested is at least
+the steadier one that three times as many batches give, raised by 10 to 30%, and its other errors grow in proportion.

@@ -169,3 +169,110 @@ since they do by symmetry.
 - Reichardt's Couette experiments of 1956 (`data/R1956001` in `atrettel/sheardata`): in air, at U_wall h / nu = 2950, his mean velocity differs from millrace's by 2.5% of the wall's speed (rms),
   and by 4.3% at worst.
 - The stratified averages covered 6,800, 1,200 and 780 time units on the coarsest cells, 2,800 and 580 on the shipped ones, and 1,500 on the finest. The canopy's covered 159, 49 and 32 turnovers.
+
+## Tables of the validation
+
+[The manual](../docs/accuracy/validation-flows.md) names each reference, and gives the conclusions. Figures in bold miss it by over 3%.
+
+### Couette flow
+
+The finer run has cells 2/3 the size, in a box of 10 pi by 2.5 pi. The peaks have errors of
+0.2 to 0.7%.
+
+| | `couette93`, 72 turnovers | Finer, 91 turnovers | Reference |
+| --- | --- | --- | --- |
+| Re_tau | 93.1 ± 0.1 | 93.0 ± 0.1 | 92.9 |
+| Mean velocity, at the worst height | -0.4% | -0.2% | |
+| Peak rms u | +0.4% | -0.2% | 2.760 |
+| Peak rms v | +0.3% | +0.8% | 1.137 |
+| Peak rms w | +0.4% | +0.2% | 1.379 |
+
+### Oscillating walls
+
+Published simulations of amplitude 12 and period 100 differ among themselves by more than millrace differs from any one of them. The
+repository `filippo-moroni/Incompact3d` has mean profiles read from the figures of two later ones. Integrated to this
+flow rate, that of Yao and others (2019) gives 1000 C_f of 5.09, and that of Touber and Leschziner (2012) gives 4.75.
+Above y+ = 5, the mean velocity of `oscillating200` is within 2.1% of Yao's.
+
+### A heated channel
+
+`heated180` is heated evenly from within, between two cold walls, at Pr 0.71. Its reference is
+`Heated_Channel_Flow/heated_channel_dns_data.csv` in the repository `firemodels/exp`. That file's points look as if they
+were read from figures, and they break the exact law of the sublayer by 6%.
+
+| | `heated180`, 25 turnovers | Reference |
+| --- | --- | --- |
+| Peak rms temperature | +2.4% | 2.235 |
+| Peak heat flux along y | +0.8% | 0.676 |
+| Mean temperature above y+ = 5: the rms difference | 1.7% | |
+| The same, at the worst height | **+3.5%** | |
+
+### Stable stratification
+
+`stratified395` has Re_tau 395.4 ± 0.4 against 395.5, and its mean velocity is within 0.7% at every height. The
+reference's Nusselt number is 7.32, with no stated error, and the table gives millrace's. That number takes 600 time
+units to settle, and each average covers 580 to 6,800 more.
+
+| | The shipped box, pi by pi / 2 | Twice as long and wide | Four times |
+| --- | --- | --- | --- |
+| Cells twice the size | **7.90** ± 0.03 | **8.09** ± 0.03 | **8.14** ± 0.02 |
+| The shipped cells | **7.71** ± 0.04 | **7.89** ± 0.06 | |
+| Cells 2/3 the size | 7.50 ± 0.05 | | |
+| Cells 4/5 the size, and the reference's 300 in y | | 7.7, over only 150 time units | |
+
+The shipped case is 5.3% high, and refining brings that to 2.5%. That explains only part of the miss, since a larger box
+adds 2 to 3% again. The time step is not the cause: halving it on the coarsest grid gives 7.87 ± 0.02. Without buoyancy,
+at `re_bulk = 6900`, the shipped grid gives 12.23 ± 0.10 against the same authors' 12.10.
+
+Another code misses it alike. On the coarsest grid in the shipped box, with the grid moving at the bulk velocity in both,
+CaNS gives **7.87** ± 0.02 over 2,300 time units, and millrace **7.93** ± 0.02 over 4,900. So the rest lies between this
+case and the reference's run, whose box and length its files do not give, and not in millrace's equations.
+
+The miss arises in the stable layer at the centre. With the reference's 300 cells in y (`stretch = 1.52`), and the shipped
+ones in x and z, 1,160 time units give **7.63** ± 0.04. This is each layer's fall in temperature for a unit of heat flux,
+against the reference's:
+
+| Distance from the wall | 0 to 0.08 | To 0.5 | To 0.8 | To the centre |
+| --- | --- | --- | --- | --- |
+| Share of the whole fall | 29% | 19% | 17% | 35% |
+| Difference | +0.2% | -0.8% | -2.0% | **-11%** |
+
+### Rotation
+
+Slopes are straight lines fitted to the mean velocity from y = -0.6 to 0.2. The first table is of the reference's coarse grid.
+
+| | millrace, 19 turnovers | Reference |
+| --- | --- | --- |
+| Re_tau | 189.3 ± 0.2 | 190.0 |
+| Re_tau of the unstable wall | 232.4 | 234.2 |
+| Re_tau of the stable wall | 132.7 | 131.7 |
+| Slope, over 2 Ω | 0.969 | 0.957 |
+
+**But that friction is not converged.** The wall stress falls by nearly a fifth as the cells get narrower in z, and nothing else
+moves it. These runs are `rotating180`, at its `re_bulk` of 2,900, and their errors in Re_tau are 0.1 to 0.3.
+
+| Cells | dz, in the wall units that `plan` prints | Re_tau | Unstable wall | Stable wall | Slope, over 2 Ω |
+| --- | --- | --- | --- | --- | --- |
+| 128 x 86 x 128 | 9.1 | 184.9 | 226.9 | 129.9 | 0.966 |
+| The same, with half the step | 9.1 | 185.1 | 227.1 | 130.1 | 0.951 |
+| 256 x 86 x 128 | 9.1 | 185.1 | 226.7 | 130.7 | 0.963 |
+| 128 x 172 x 128 | 9.1 | 184.7 | 226.6 | 129.8 | 0.968 |
+| 128 x 86 x 256 | 4.5 | 169.3 | 205.5 | 123.0 | 0.948 |
+| 128 x 86 x 512 | 2.3 | 167.2 | 202.5 | 122.0 | 0.950 |
+| 192 x 128 x 384, as shipped | 3.0 | 168.0 | 203.4 | 122.8 | 0.953 |
+| 288 x 192 x 576 | 2.0 | 167.6 | 202.5 | 123.3 | 0.943 |
+
+Re_tau converges to about 167, and the shipped grid's wall stress is within 2% of that limit. The shipped case covers 20
+turnovers, the finest grid 5, and the others 12. No better-resolved published data were to hand.
+
+### A canopy
+
+| Height, over the canopy's | 0.17 | 0.33 | 0.5 | 0.67 | 0.83 | 1.2 | 1.5 | 2 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Experiment | 0.226 | 0.311 | 0.403 | 0.520 | 0.731 | 1.238 | 1.511 | 1.849 |
+| `drag = 2.36`, on 160 x 86 x 128 | **-15%** | **+4.7%** | **+9.8%** | **+10%** | +1.1% | **+3.2%** | -0.8% | **-4.8%** |
+| `drag = 2.36`, on 240 x 128 x 192 | **-14%** | **+5.7%** | **+11%** | **+11%** | +1.4% | +2.5% | -1.4% | **-5.1%** |
+| `drag = 3.37`, on 240 x 128 x 192 | **-31%** | **-14%** | **-6.4%** | -1.7% | **-5.2%** | **+6.7%** | **+4.4%** | +1.8% |
+
+With `drag = 2.36`, the velocity at 3 to 5 canopy heights is 10.3 wall units below the smooth wall's log law, taken with
+constants of 0.41 and 5.2 and displaced by 0.7 of the canopy's height. No published shift was to hand for comparison.

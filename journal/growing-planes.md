@@ -83,3 +83,14 @@ Growth first assumed that nobody else writes to the file. [That lost data in fou
 
 The probes' files now grow in the same way. A file of 0.3.0 is copied once more, as its first records
 are added.
+
+## Rules that left the manual
+
+These files are written anew instead of growing, which takes room for a second copy:
+
+- A smaller HDF5 file, and a film's `.xdmf`, which has about 1 kB for each record.
+- One that 0.3.0 or an earlier release wrote, that you have added to, or whose job has gone another way. That happens once.
+- One that a program has open for writing or holds a lock on, or that has a hard link.
+- One whose export was killed on another machine, or on a file system without locks.
+
+If another program writes to one of these files during an export, the export stops with status 1 and loses no record. Run it again.

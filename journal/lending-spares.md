@@ -37,3 +37,22 @@ over 2.5% of the time where failures are frequent.
 Attempts that short never gathered the eight timings that lift the limit on doubling. The leader now passes the timings on. One
 figure for the cost would not do, since a single save that met an outage would then be trusted. The first save after a failure
 still comes early, because the estimate of the failure rate lags a burst.
+
+## Rules that left the manual
+
+A job on 32 workers or more holds back one spare from the queue for every 25 workers that it computes on, and `status`
+shows them. They are the quickest idle workers that have the memory for a pencil, beside all that runs on their machines.
+Any job may use them to replace a machine, and no other may grow onto them.
+
+Spares are *lent* to the head of the queue once it has waited for ten minutes. A quarter of them, rounded down, are the
+*reserve*, which is never lent, nor is its memory. No other job takes it to replace a machine that is merely slow.
+A job *borrows* from a large one if it leaves that short of spares as it starts, or went
+past it in the queue.
+
+| When the large job | Its borrowers |
+| --- | --- |
+| Uses its reserve, or has a worker that is slow, drained or being stopped | Save and queue again, the smallest first, until the reserve is whole and each such worker has a spare, with no slow one if that can be had. Those with more workers than it has spares go on |
+| Loses more machines than are idle | Save and queue again, whatever their size, if that lets it keep its layout. One that has not saved after 10 s is stopped, and repeats its unsaved steps later |
+
+If a pencil's state is over 20 MB, the best spares keep a solver ready, with its tables built and its memory taken. For
+a job that holds back no spare, one free worker does so until another job needs it.

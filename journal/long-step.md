@@ -150,3 +150,25 @@ I suspected `rk3`'s new extrapolation of the pressure. But both schemes showed t
 number of 1.9. They share the implicit advection, and the start's rolls cross many of those thin cells in a step. `rk3-one-solve` saw the
 noise in its divergence, and had shortened the step by the time the residual reached 5% of the dissipation. `rk3` ignored its divergence, and reached 70%.
 It now obeys the same limit, and peaks at 4%. In five other cases its dt max|div| stayed under 0.12, so the limit costs it nothing there.
+
+## Figures that left the manual
+
+These are the plain step's errors, in per cent. dx and the step are in wall units.
+
+Each figure is the distance from the limit of small steps. The runs were made with 0.2.0 or an earlier build, and are
+scaled to the longest plain step.
+
+| Box | dx | Step | Time averaged | Friction velocity | Worst mean or rms velocity | rms dv/dx at the wall | Worst gradient in the core |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `coarse180` | 16 | 0.70 | 21,600 | +0.09 ± 0.07 | +0.6 ± 0.5 | +1.3 ± 0.8 | -0.9 ± 0.3 |
+| `small180` | 11.1 | 0.64 | 7,700 | +0.01 ± 0.06 | -0.7 ± 0.4 | 0.0 ± 0.7 | -1.2 ± 0.2 |
+| `large180` | 11.8 | 0.68 | 5,800 | +0.03 ± 0.04 | +0.7 ± 0.2 | +1.9 ± 0.4 | -1.1 ± 0.1 |
+| `small550` | 7.4 | 0.45 | 9,400 | -0.02 ± 0.06 | -0.5 ± 0.4 | +1.9 ± 0.8 | -1.5 ± 0.4 |
+| `fine550` | 6.5 | 0.39 | 42,600 | +0.03 ± 0.03 | +0.3 ± 0.1 | +1.5 ± 0.3 | -1.2 ± 0.2 |
+
+The error in the gradients follows the cells that the mean flow crosses in a step. That number is held to 0.85, so below
+dx of about 7.5 the step shrinks with the cells, and the error falls. In pairs of short runs from one field at Re_tau 550,
+the error in the core at dx of 6.5, 4.4 and 2.9 is 0.75, 0.25 and 0.1 times that at 7.2, and that at the wall falls as fast.
+
+The plain step's error goes as the cube of the step. So its ensembles took up to 1.8 times the step, and half of that, and
+`--step` scaled their difference back. `coarse180` ran in double precision, and the others in mixed. None blew up; the longest lasted 5,160 time units at Re_tau 180, and 1,726 at 550.

@@ -73,3 +73,33 @@ It has to wait for the halo, because the correction knows phi only behind a bloc
 
 [precision.md](../docs/accuracy/precision.md) has the present figures. The solve, the ghosts, the saves and the statistics have entries of their own:
 [float-solve.md](float-solve.md), [ghost-coding.md](ghost-coding.md), [split-saves.md](split-saves.md) and [statistics-in-float.md](statistics-in-float.md).
+
+## Figures that left the manual
+
+These are of 0.2.0. The next table compares 18 mixed runs on two pencils with 26 double
+ones, by `step_error.py --direct`. Each set covers 11,000 time units, in the small box at Re_tau 550 of
+[the step's error](../docs/accuracy/step-error.md#method).
+
+| Mixed less double, per cent | First cell | y+ = 15 | y+ = 100 | Centre |
+| --- | --- | --- | --- | --- |
+| Mean u | -0.1 ± 0.3 | -0.1 ± 0.2 | -0.2 ± 0.1 | +0.3 ± 0.1 |
+| rms u | +0.2 ± 0.4 | +0.3 ± 0.4 | +0.1 ± 0.2 | -0.5 ± 0.8 |
+| rms v | -0.7 ± 0.6 | -0.2 ± 0.4 | +0.1 ± 0.2 | -0.6 ± 1.1 |
+| rms dv/dx | -1.0 ± 1.2 | -0.5 ± 0.6 | -0.3 ± 0.3 | +0.4 ± 1.2 |
+
+Moments and spectra are summed in double. The products in budgets and quadrants are formed from the fluctuations in
+float, and are added in double every eight lines.
+
+From one field at Re_tau 1000, on 96 x 384 x 90 cells, 100 steps in mixed and in double differ by:
+
+| Result | Largest difference, over the largest value |
+| --- | --- |
+| Mean, stresses, vorticity, spectra | 1e-6 |
+| Planes and probes | 5e-7; for p, 6e-6 |
+| Budgets, over the largest term in each cell | 4e-5 |
+| Other moments, and correlations | 5e-6 |
+| Quadrants and probability densities | 1e-3, since a few values fall in the next bin |
+
+To bound the divergence, cells more than four times as long as they are wide get finer
+halos. Grids under 4 million cells, canopies and convection get the finest, which keeps two layouts within their
+tolerance.

@@ -76,3 +76,26 @@ With 40 users, three of whom submit four fifths of 200 jobs, while workers and t
 The real load ends in a run of jobs that each want 9 of the 12 workers, which no packing can help. The first column is
 `build/leader_tests --gtest_filter='*Forty*'`. The second is `MILLRACE_QUEUE_JOBS=200 MILLRACE_QUEUE_WORKERS=12 pytest -s
 tests/system/test_queue.py` on six cores of a shared machine.
+
+## Rules that left the manual
+
+A queued job normally waits for all the `workers` that it asked for. It starts with fewer in these cases:
+
+- The cluster has no more.
+- Its grid cannot be cut into that many pencils.
+- Fewer are faster. A prime count such as 47 allows only flat pencils, which are slow. A job with at least half a
+  million points a worker leaves up to a tenth of its workers free, and 15 at most, if that should shorten its step by
+  3%.
+- A job of that many points a worker asks for so much of the cluster that too few [spares](../docs/research/queue.md#spares) would be left.
+
+A job makes way for each waiting job that it went past, up to the first 1,000, once that is the head. That includes one
+that could not have started at the time, because its machines or its save were away. It is stopped only if the head needs
+its workers, or its memory on a shared host.
+
+`resize` is no way past the queue. A job whose new `min_workers` is more than it has takes its turn like a new one. If
+it must first repeat unsaved steps on its old layout, it keeps its place meanwhile. Any other job grows only if no
+waiting job could run beside it, even after a failure, and never onto the workers of one that has lost a machine.
+A machine that is down counts here as if it were up, until it is drained or removed.
+
+In a large cluster, the `reason` of a job that cannot start yet may be old. It is renewed after 2 s for each 1,000
+workers, times the job's place.

@@ -88,3 +88,24 @@ mean, was all round-off, and ten thousand times too large. Its uncertainty is no
 It also found that the bound on W was not enough. Cells of 31 by 2 half-heights blew up with it, in both schemes, while the force swung from step to step. In a very short step the
 fluid responds in full, so a correction overshoots by about 1 over the mean of W within a wave's reach, and the extrapolation is stable only up to 4/3. For wide cells that reach
 is the channel's height, which the bound now includes as a squared wavenumber of 10. With steps of 1e-6 on four grids, 3 is enough, and 0.5 in place of 0.3 is still stable.
+
+## Rules that left the manual
+
+These are the details of the limit on errors. A step may always change the turbulent energy by 1e-8 of
+itself, and a scalar's variance in a plane by 1e-7. The limit shortens the step at most sixteenfold from what the others allow at that time, so that a flow without
+viscosity still advances. A job that starts from a stored field begins at a quarter of the step, until its errors are
+known.
+
+The energy's error in a step is taken as the larger of two means over the box. The stages lose (dt² d²u/dt²)² / 24, and
+their guess of the pressure gains up to (dt² grad dp/dt)², which `rk3` does not. These are sums of squares, so round-off
+hardly moves them. A grid with 64 cells or more in y takes them from every second, fourth or eighth plane, and each step takes
+other planes. The [energy residual](../docs/accuracy/numerics.md#the-energy-residual) is a small difference of sums, and has no say in the step.
+For the same reason, a plane counts less while its scalar's fluctuations are far under the mean's change across a cell.
+A scalar's mean can be large enough for its rounding to show. So in double the stages advance only its change, and what
+the new mean rounds away is carried to the next step. Every limit is continuous.
+
+| Flow | The step, over what the other limits allow | Error |
+| --- | --- | --- |
+| A vortex dipole that hits a wall, at Re 1250 on 256 x 192 cells, in either precision | 0.3 | +0.2% in the dissipation after the rebound |
+| A scalar at Pr 7 and Re_tau 180, with dx of 6 wall units, for 6 time units | 0.5 | -0.8% in its worst rms gradient, which is in the core |
+| Internal waves at a viscosity of 1e-5, for 8,000 buoyancy times | 0.1 | +0.2% in the rms velocity |

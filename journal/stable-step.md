@@ -107,3 +107,20 @@ repeated; the sums of squares leave the step of `retau550`, `retau1000` and `cou
 Steps that it showed and did not save would now get other sizes. So the leader sends the sizes that were shown, and a save of an older format keeps its switch of
 the lines and its halos until those steps are done. A killed job in either precision or scheme repeated 1,800 turbulent steps that way. One that had never saved
 does not say which build began it. In mixed precision on several pencils it departed after 352 steps, and paused as the manual says.
+
+## Rules that left the manual
+
+A plane's *broad* Courant number is the mean plus two standard deviations. In that
+value v's part counts by 1 / (2 + 4 nu dt / dy²), since the relaxation and viscosity damp the waves that v turns most.
+With scalars, nu is the least diffusivity.
+
+The projection's weight W is the band's response over the job's longest step. Unless the case fixes `dt`, that step is first cut to 0.3 / (nu
+(4/dx² + 4/dz² + 10)), since otherwise far shorter steps would be unstable.
+
+The other flows add three limits:
+
+- Rotation, the walls' oscillation and buoyancy each turn by at most 0.25 radians in a step. The buoyancy frequency is
+  taken from the steepest mean gradient, and from the fluctuations.
+- With a canopy, 1 / dt is at least 1 / (the longest step), plus the rate at which the canopy damps a gust.
+- A scalar's value or flux on a wall crosses at most a twentieth of its range in a step. A step ends where a jump
+  begins, and crosses it in the diffusion time of the thinnest cell, or in a sixteenth of the usual step if that is less.

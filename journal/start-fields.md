@@ -118,3 +118,59 @@ and Ri_tau 25 was still turbulent at t = 26. The limit of the slope, which matte
 HDF5 2 writes compressed data with a layout message of version 5, which Debian's 1.10 cannot open.
 Reading it would take a parser of our own for five kinds of chunk index, so it is refused with the
 cause and two remedies.
+
+## Rules that left the manual
+
+These are the details of the conversion and of the checks, as of 0.4.0.
+
+| What differs | What is done to the field |
+| --- | --- |
+| The speed | It is multiplied by the ratio of the two cases' speeds, as defined below |
+| The walls' mean velocity | It is moved to the new frame |
+| The direction of the drive | Its mean profile is turned, and is mirrored if the rotation about y changes sign. With `turn_round`, beyond a right angle, the whole field is first turned half round |
+| How much of the flow comes from sliding walls, and how much from a pressure gradient | A straight line and a parabola are added, to make up the difference |
+| The phase of a wave on the walls, since the new job begins at time 0 | It is moved along x, with cubics, to the same place on the wave. Copies of a smaller box stay on the wave too, and get a seed's noise to part them |
+| The phase of walls that oscillate as a whole | The laminar Stokes layer of its own phase is exchanged for that of time 0. The turbulent fluctuations keep the old phase at first |
+
+A case's speed is the first of these that either case has. If only one of them has it, the factor is 1.
+
+1. The greatest of its expected bulk velocity, its wind and its walls' sliding, measured past the walls. Beside a flow
+   rate, that of an undisturbed `"laminar"` parent under a pressure gradient is its laminar bulk velocity. If the parent's drive
+   changes, it is that expected at the field's time, which lags a gradient, a wind or the walls. A pulsation counts unless the new case has the same.
+2. The free-fall speed of the convection that the walls and sources drive at the field's time. A flow lags its walls, so
+   it is scaled up only by as much as the new drive exceeds the strongest of its last two turnovers, which may reach back
+   to its start. If the new case's walls change, it is the nearest that they pass through. If no wall or source drives
+   either, only a change of `buoyancy` counts.
+3. The amplitude of the walls' oscillation.
+
+CaNS's frame is the first of these that applies:
+
+1. `initial.wall_velocity`: the mean u of the walls in CaNS, in its units. It is 0 if they were at rest.
+2. A case with a flow rate needs none, since that sets the mean of u in any frame.
+3. `bcvel` in the run's `input.nml`, in the folder or the one above, if its `ng` is the field's. The field is refused if
+   its cells resolve the walls and its mean u leads elsewhere, by over 2% of the flow's speed.
+4. The mean of u, continued to the walls, if the cells resolve them. It must lead to the case's own walls, or miss them
+   beyond doubt, by over 2%. A frame stays in if it is within that continuation's error, or under 0.1%.
+
+| Fault | How it is recognised |
+| --- | --- |
+| Data is missing | A value is not finite, or is marked by `_FillValue`, `missing_value` or the valid range. A dataset or a chunk was never written. A virtual dataset's sources are missing or do not fill it, or an external file is short. u is exactly 0 in a part of the channel, or any component is among eddies. A lone value exceeds five bulk velocities. A scalar that varies breaks off into zeros over half a section of the channel or around a hole, or has a value ten times its range away from the rest, which is in at most three cells, is exactly 0 in under half of them, or is 99 or more in size |
+| The data is inconsistent | x or z is uneven, centres and faces disagree, a variable's own coordinates fall or are not the velocity's, or CaNS's files are of different steps |
+| It is laid out in another way | It ends in x or z with its first cells again, as with a repeated end point or guard cells. It has far less divergence with x and z exchanged, with u or w on the upper faces, or, without `geometry.out`, on other counts of cells |
+| It is no channel | `cbcvel` in CaNS's `input.nml` has side walls, an inflow, no walls, or a lid where the case has a wall |
+| It is half of a channel | The mean of u differs greatly between two smooth walls at rest. Conversely, another program's field for an open channel is refused if it fills the height and is slow at the lid. Under rotation about y, a mean flow that levels off there is taken |
+| It is in another frame | Another program's field slides as the walls do, but is offset from both. Or, under a pressure gradient, it has a mean profile but little bulk velocity; `scale = 1` takes that |
+| It flows across or against the drive | Another program's mean flow is along z where the case is driven along x, or the reverse, and the case does not rotate about x or y. Or it has half the wind's speed, at over 78 degrees to it. Or its walls slid the other way. `scale = 1` takes it |
+| One component is in other units | It would balance the divergence of the other two if it had the other sign, or were over 1.8 times larger or smaller. A field without v is not held to this |
+| Its divergence is large | The projection would change the velocity by more than half the bulk velocity, in the root mean square. A parabola with 30% noise passes |
+| It is in other units | Its speed is outside the range in the next table |
+
+Zeros are suspect only because a part of a file that was never written reads as 0. They are taken in a dataset that has
+another fill value, as those of xarray and netCDF do, and in any file with `initial.exact_zeros = true`.
+
+| The case is driven by | The field must have |
+| --- | --- |
+| A flow rate | From 0.3 to 1.95 times that flow rate |
+| A pressure gradient | From 0.2 times the expected flow rate to twice the laminar one. A field at rest passes, as does convection whose own mean flow may outrun the drive, and any field with a `scale`. Without buoyancy or oscillating walls, another program's field is at rest only if it has no mean profile, and nothing but noise over 2% of the expected flow rate |
+| Moving walls, or a wind | From 0.15 to 5 times their speed, in the root mean square, or none at all. This applies only to another program's field without a `scale` |
+| A pressure gradient, with moving walls or rotation about y | From 0.15 times the expected flow rate to twice the laminar one without rotation, or to 5 times the walls' speed. This applies as the row above does |

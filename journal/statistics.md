@@ -125,3 +125,17 @@ without a spectral height (size 0) chose it, and a row with one went direct. The
 numbers of tags, so every later job-wide reduction was mismatched, and the first save failed.
 Only rows of about twenty ranks on a large grid show it, which no test had. Every row now gives the
 same size, and a test has that shape.
+
+## Rules that left the manual
+
+Evenly spaced samples could all fall at the same phases of a periodic flow. So with buoyancy, rotation or a scalar's
+changing walls, the costly sample of each eight is picked at random. If the walls oscillate as a whole, it is the one that best evens
+out the phases taken so far. If the plain samples begin to favour some phases of such walls, each is put off in the same
+way, by fewer than `every_steps` steps. So it is with a pulsation. With an average by phase, the plain samples are always scattered so.
+
+If the span holds samples that an earlier release took about the time mean, `uu` and `ww` come from the costly
+samples, and the skewness and flatness of u and w are NaN.
+
+Releases up to 78634f5 did not keep their samples' phases. For those samples the walls' mean w is continued from the two
+lowest cells, and `pdfs/wall_shear/z` is NaN. If the costly ones fell at the same few phases, they are left out.
+If the plain ones did, the verdict says so.

@@ -63,3 +63,15 @@ With the start in hand it was cheap to see what sets dt. It is v/dy in the buffe
 
 The step follows the worst cell, so a larger box has a shorter one. `"natural"` stretching has thick
 cells there: at Re_tau 550 it gave 0.026, where `stretch = 2.2` gave 0.0145.
+
+## Figures that left the manual
+
+The table compares three starts in
+the box of `retau180.toml`, at `re_bulk = 2800` on 256 x 128 x 128 cells with `stretch = 1.3`. Each row is the mean of
+the diagnostics from step 100 to step 200.
+
+| Start | dt | Re_tau | Turbulent energy | Dissipation |
+| --- | --- | --- | --- | --- |
+| A developed field | 0.047 | 177 | 0.0072 | 0.0040 |
+| `synthetic` | 0.047 | 174 | 0.0058 | 0.0036 |
+| `turbulent` | 0.039 | 140 | 0.062 | 0.0071 |

@@ -115,3 +115,19 @@ its own limit kept the step plain.
 - The strongest events are the long step's weak point. In one, in a small open channel at Re_tau 180, rms dv/dx at the wall was 5.2% high for three
   time units, against 2.8% with the plain step. At other times it was the better of the two.
 - The guess does not follow a mean flow along z, so Ekman layers and oscillating walls may gain less.
+
+## Rules that left the manual
+
+A step is lengthened only as far as these hold:
+
+| Condition | Why |
+| --- | --- |
+| The fluctuations make a quarter of the dissipation, and v has 2% of their energy. Below a tenth of the dissipation there is no lengthening | Smooth flows need the third order |
+| c, with twice the mean w, crosses at most 0.75 of a cell | The long stages are less stable for fast waves. So a grid at rest gains nothing |
+| dt times a plane's damping, plus 0.8 of the cells that its mean u crosses, is at most 2.1 | The same, for waves that are also damped |
+
+If `dt` or `cfl` forces a step past the last two, or past 1.5 plain steps, it goes back to the plain weights by degrees.
+
+Two cautions go with [the table of its errors](../docs/accuracy/step-error.md#the-long-step). The friction of so small a box is low: `fine550` has Re_tau 500, and `thin1000`, which
+was measured from time 12 on, about 900. The two ensembles are of a build with slightly tighter limits of stability, which
+shortened their mean step by under 1%.

@@ -160,3 +160,13 @@ With the long step, two runs of `retau180.toml` gave Re_tau 176.27 and 176.26, a
 
 The shipped case keeps its grid, since the finer one costs 1.75 times as much. The second run also missed the tool's limit of 1e-9 on a spectrum's sum, with 1.5e-9. Other runs in mixed
 precision gave 0.7e-9 to 0.9e-9, and the case's own double precision gives 2e-13.
+
+## The runs against themselves
+
+Five more runs at Re_tau 180, with plain steps, meet every limit. Each run also agrees with itself:
+
+| Check | Re_tau 180 | Re_tau 590 |
+| --- | --- | --- |
+| The total shear stress's largest departure from a straight line, over the wall stress | 0.2% | 0.5% |
+| The largest residual of the budgets of k, uu, vv, ww and uv, over that budget's peak source | 1.1% | 0.5% |
+| The sum of a spectrum, against its variance | 2e-13 | 1e-10 |

@@ -106,3 +106,18 @@ The table gives each estimate's mean, and how often two of it covered the whole 
 The ratio is the skin friction in another form. It follows the slow wandering only weakly, so its batches are nearly
 independent, and since the true friction is known, its error is the bulk velocity's. The verdict now tests it, and it is a
 floor under `bulk_velocity_error` and the errors of `u_mean`. So such runs take a little longer to converge, not less.
+
+## Figures that left the manual
+
+This table shows how often the mean of several
+seeds lay within two of the errors that their batches would give, over the whole height. A scalar with `buoyancy = 1` and
+`noise = 0.01` is held at 0.5 below and -0.5 above. Each run has `stretch = 1.0`, and goes from rest to the time 1000.
+
+| Rayleigh | Prandtl | Box | Cells | Seeds | The Nusselt number | `vv` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 50,000 | 1 | 4 x 2 x 4 | 16 x 16 x 16 | 12 | 46% | 66% |
+| 100,000 | 1 | 4 x 2 x 4 | 24 x 24 x 24 | 56 | 95% | 92% |
+| 200,000 | 1 | 8 x 2 x 0.3 | 48 x 16 x 2 | 6 | 0% | 4% |
+| 700,000 | 7 | 4 x 2 x 4 | 20 x 16 x 20 | 8 | 44% | 74% |
+
+Even in the second row, `uu` was covered only 12% of the time, since 43 of those runs kept one direction of their rolls.
