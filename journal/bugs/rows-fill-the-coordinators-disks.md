@@ -1,4 +1,4 @@
-# Jobs go on until their rows have filled the coordinators' disks (open)
+# Jobs go on until their rows have filled the coordinators' disks
 
 **Found by.** A model that read the manual's limits.
 
@@ -20,7 +20,8 @@ Both faults could be mended, but each rule that was then considered still holds 
 | Have room for either | A job without an end still runs until etcd has filled the logs that it has |
 | Can store its next rows | That is when it stops now |
 
-**Test.** `test_a_job_is_not_started_while_the_coordinator_has_no_room_for_its_rows` in `tests/system/test_sick_coordinators.py`
-is expected to fail.
+Later, [a lower floor](../room-for-records.md) was built, at which every job saves and waits.
+
+**Test.** `test_a_job_is_not_started_while_the_coordinator_has_no_room_for_its_rows` in `tests/system/test_sick_coordinators.py`.
 
 **Cost.** None.

@@ -14,5 +14,5 @@ Each was asked whether it admits a loss, a wrong answer or a hang under default 
 | Recovery times hold for one fault at a time, with a spare and no overload | Without those the job takes longer, or pauses and says why. An overloaded leader did give up sound workers, which is [fixed](../bugs/heartbeats-overrun-a-small-leader.md) |
 | Brief freezes stop the whole job, and moving many machines took up to 20 s | Time alone. Every step needs every rank |
 | A slow machine is missed if all cores are busy, and a sound link is blamed if all are full | The first is fixed. The second costs time, or a change of layout as in the first row, and [no fix is possible](../bugs/slow-machines-are-sometimes-misjudged.md) |
-| The coordinators' disks are not checked for room | Rows can fill them, and stop the cluster until room is made. [Open](../bugs/rows-fill-the-coordinators-disks.md) |
+| The coordinators' disks are not checked for room | Fixed: [jobs save and wait](../room-for-records.md) before most are full |
 | A job that has shrunk twice in an hour does not grow back | It does once the earlier of the two is an hour old |
