@@ -163,3 +163,11 @@ With the new packer, mixed precision kept its bits on 2 x 2 and 16 x 3 pencils. 
 A farm's step waited for the sum over its discs, and only then decoded its halo. It now decodes while the sum travels, and the bits are the same. On the median
 machine decoding takes 9 ms, and on the slowest 21, against about 10 for eight hops. That has not been timed on separate machines. The sum
 could ride with the totals only by being [a step late, or unprojected](turbines.md), and either would change the thrust.
+
+## The messages of a step in 0.4.0
+
+| Round | With | Messages that a one-thread rank of 34 x 28 sends |
+| --- | --- | --- |
+| The halo | Its eight neighbours. Each gets two halves, so that the first travels while the second is made | 16 |
+| The join along x, then along z | Its two rings. A long ring takes two rounds | 10 and 9 |
+| The step's sums, which travel during the whole pressure solve | That tree | 2 on average |

@@ -68,3 +68,14 @@ each, on a machine with a load of 70, so differences under 15% mean nothing. Tim
 
 Encoding does twice the Reed-Solomon arithmetic, and hashes 2.75 bytes for each of the shard's where it hashed 2.25. It now
 works a stripe at a time, in the cache.
+
+## The checks in 0.4.0
+
+| When | The check |
+| --- | --- |
+| A fragment is made | Each chunk of a data fragment must have the solver's checksum, and each chunk of parity must decode to one that has. A slip is computed again, and its machine gets a strike. After three in a row, the save fails on that machine |
+| Fragments are read | Every chunk that is taken or decoded from them is checked. If one fails, the reader tries the other fragments, and reports the machine with the wrong one. If no choice passes, the shard is unreadable |
+| A shard is checked or repaired | Its fragments are computed again, and their checksums are compared with the holders'. A worker that lacks the shard reads it from the other copies, if enough can be reached |
+
+Fragments of release 0.3.0 or earlier have no list. Before a process uses any of them, it decodes their whole shard once
+and compares that with the manifest's checksum. That gets past one wrong fragment of a shard, if there is one to spare.

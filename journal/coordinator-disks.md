@@ -33,4 +33,7 @@ For two lost disks we first used etcd's `--force-new-cluster`. The test passed, 
 the thread sanitizer's different timing: the survivor came back without a commit that had been
 acknowledged, and the running job stuck on the gap in its rows. Our reading is that etcd discards the
 entries beyond its stored commit index, which it does not sync. Now one empty member takes its old
-place and elects the survivor, which keeps its whole log. That code was removed in commit 88750c1.
+place and elects the survivor, which keeps its whole log. The forced start was removed in commit 88750c1.
+
+It has since come back for one case. If both lost coordinators have new addresses, no empty member can take its old
+place. The survivor then copies its database aside, marks its whole log as committed (`etcd_wal.cpp`), and forces a new cluster.

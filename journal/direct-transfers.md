@@ -98,3 +98,26 @@ the old one and the new records, and `archive` rests four times as long as that 
 These come from `benchmarks/cli/transfers.py --cells 3840 64 90`, with each host a network namespace of one busy AMD EPYC
 machine. The workers are one row of the pencils that a job on 960 has, so each gives what it would to sixteen clients of such a
 job. The busiest of them sent 1.2 MB in each 0.2 s. Where a byte costs 7 ns, that is about 5% of such a step.
+
+## Rights and parts in 0.4.0
+
+A worker has no list of users. Instead, a coordinator gives the command a short-lived key, called a *right*, which it
+derives from `node.key` and a sentence such as `read 12 until 1767225600 era 3`. The worker derives the same key from the
+sentence, so it needs no certificate either. A right lasts ten minutes. It allows either reading the data of one job, or
+storing one shard of one size, which a coordinator then has the worker check and protect. It never replaces a shard
+that has other contents.
+
+A command renews its right every two minutes, so a worker's clock may be up to eight minutes ahead of the leader's.
+Revoking a token begins a new *era*. The leader tells the workers at once, and they refuse all earlier rights, which
+other users' commands then renew. A worker that the leader has not heard for 12 s honours no right at all, so
+`user remove` waits up to that long for one that does not answer, and a transfer waits while there is no leader.
+
+A part that starts later than that is refused with exit status 3, and is told which part to run again first. The same
+happens to a part that follows the repeat of a failed one, if the job has saved since. If you run a finished part again
+while no other is at work, it begins a new export from the latest save. A part that fails leaves a hidden file such as
+`.tried-03-of-64` in its folder, by which its repeat is known.
+
+While a job is at rest, a part that is run again into a folder with files may be meant to mend the last export. If the
+job then saves, another part into such a folder is refused in the same way until the first has been run again. A part is also
+refused if its folder awaits it beside parts of another save, done or at work, as when one user exports into two folders
+by turns. A user may have 16 exports or packs of one job under way, each with another N.

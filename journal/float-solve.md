@@ -91,3 +91,11 @@ Each is estimated at under a twentieth of the solve.
 - The sweeps could take wavenumbers k and -k as the transform in x leaves them, which saves one of its seven passes.
 - The joins could be vectorised. They are 0.14 ns.
 - Few modes die within a cell: only those that cling to a wall, and their products already skip their zeros.
+
+## The tolerances in 0.4.0
+
+| Tolerance, from `surface/tolerance.hpp` | Double | Float |
+| --- | --- | --- |
+| The fixed-point step of an amplitude, over the sender's typical amplitude | 2^-48 | 2^-14 |
+| The decay after which an amplitude is sent no further | 2^-54 | 2^-18 |
+| The error of the corners' quadrature | 2^-53 | 2^-17 |

@@ -199,3 +199,23 @@ The bits had been chosen by the velocity, on 2 x 2 blocks. Two things showed lat
 
 And on 400 blocks `max_divergence` was 0.006 to 0.03, where `check` allows about 0.03. A block finds the velocity on its far face from rounded ghosts, so its projection leaves a small source at each
 cut. Those sources do not cancel, and the pressure's longest waves gather them. The least is now 19 bits, for about 3% of a machine's busy time. I have not read the divergence on 400 blocks again; by scaling it is a quarter.
+
+## The bits in 0.4.0
+
+| | Double | Mixed |
+| --- | --- | --- |
+| The least scale | The flow's usual speed. For p it is 1/32 of the square of that, and a scalar has none | None, so a tiny wave is as accurate as a large one |
+| Bits kept in the layer next to the pencil | 51 | Usually 19 |
+| Bits sent for a value, after compression | 29 | About 7 |
+| Bytes of halo for each point of the pencil | 2.0 | About 0.48 |
+
+The last two rows are for developed turbulence at Re_tau 1000, on pencils of 96 x 512 x 90 with cells of 6.5 by 4.4 wall
+units.
+
+In mixed precision, v keeps one bit fewer. Every field keeps one more, up to 22, for each of these: a Re_tau below 350,
+below 250 and below 150; cuts that are under 48 cells apart; a `cfl` or `dt` that asks for at most a quarter of the
+default step; and each further halving of that step. Some cases keep more, in the
+outer layers too. The rounding leaves a little noise, mostly beside the cuts.
+
+The outer layers of a halo matter less. In either precision the second, third and fourth keep 2, 5 and 8 bits fewer
+across x, and 3, 7 and 9 fewer across z.

@@ -104,7 +104,7 @@ In a takeover, a difference between the sums could be either machine's. It is re
 
 ## The result
 
-[The manual](../docs/operations/wrong-bits.md#how-many-flips-get-through) has the counts: 0 of 331 got through on small pencils, and 1 of 325 on
+[The manual](../docs/operations/wrong-bits.md#how-many-flips-get-through) has the final counts. At first, 0 of 331 got through on small pencils, and 1 of 325 on
 the large. Before the sheets were summed it was 4 of 226 and 4 of 78. The large trials ran on a build that did not yet check the
 step's own tables or its divergence. In all four cases, the rows and shards of an undisturbed run were 0.3.0's when the first checks
 were added, and did not change with those of the step or the sheets. The aim of 4% is missed.
@@ -116,3 +116,12 @@ were added, and did not change with those of the step or the sheets. The aim of 
 - With several threads, a halo's messages along z wait unsealed until those along x have arrived. The campaign uses one thread.
 - A restore takes each field's sum once it has read all of it, and not chunk by chunk.
 - The transposing solves are checked only at their ends. The planner chose the surface method for each of eight plans tried.
+
+## The random flips of 0.4.0, by precision
+
+| Points in the pencil | Precision | Its memory | Flips | No effect | Caught | Crashed | Got through |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.1 million | Double | 32 MB | 200 | 138 | 62 | 0 | **0** |
+| 0.1 million | Mixed | 24 MB | 200 | 146 | 54 | 0 | **0** |
+| 4.1 million | Double | 573 MB | 131 | 75 | 56 | 0 | **0** |
+| 4.1 million | Mixed | 334 MB | 200 | 122 | 77 | 0 | **1** |

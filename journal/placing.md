@@ -206,3 +206,28 @@ A rehearsal on 96 machines with 4 spares, under freezes, moved two ranks in 1.2 
 
 Four jobs on 16 machines each, half an hour later, took 189 and 204 ms a step in mixed precision and 419 and 454 in double, saves included. The cost model was within a fifth of all the 96- and 960-machine
 runs of that day, and 12 to 27% hopeful on the day's earlier ones, so I did not refit it.
+
+## The rule in 0.4.0
+
+Each second, the leader works out how the job's last three minutes would have gone with each of these choices. It takes
+the one that saves the most time for its price.
+
+| Choice | It is open | Its price, beside the pause itself | Keeps the bits |
+| --- | --- | --- | --- |
+| Change nothing | Unless a machine must go, because it is drained or told to stop | | Yes |
+| Move the slowest pencils to spares | Always | 0.25 s for each pencil | Yes |
+| Move them to the job's fastest workers, which then compute two each | If their machines are named as slow, or must go | The same | Yes |
+| Save, and shrink to fewer workers | Likewise, or if some workers already compute two | 15 s | No |
+
+A move is made once the time that it would have saved is more than
+
+```text
+the pause + the price + 6 s + 4 x the job's debt,
+```
+
+provided that it would still have saved time in the last 8 s. The 6 s keep one brief freeze from causing a move. The
+*debt* keeps a job from moving too often. It is the sum of the pauses of earlier moves, and is paid off at 1.5% of the
+time that passes. So a job's pauses never exceed 1.5% of its time by more than 45 s and one pause.
+
+If other programs keep every one-core worker busy, all have the same busy time. So once most of them wait for longer than
+they work, only their work is compared. That finds a machine at under half the others' speed.

@@ -100,3 +100,24 @@ where it now waits.
 
 - **A copy kept outside the cluster** is one more source in `latest_source`, and one more place for a rank to read its beginning.
 - **A job's goal and phase** have [their own entry](job-life.md).
+
+## Fallbacks, room and drains in 0.4.0
+
+One rule says what a job keeps. **A save stays, as a *fallback*, until a later save, and all the
+output on the way to that, are as safe as it has been.** Output means snapshots, planes and probes, and any save that another job
+still needs as its start. A job's own start stays until they are fully protected. No more is asked than all the listed
+workers could give, and those that are down count for this until they are removed or drained. One that is up and being
+drained counts while it has a copy of the job's last save. So a job can have several
+fallbacks, and each takes as much disk as any save.
+
+If saves have left no room for the next, a fallback is deleted from the disks that lack room, but only where it adds no
+safety. That is on a worker whose disk would go in every loss, of up to three workers or a rack, that could take the
+later save or its output. The same must hold for each other job that keeps the fallback as its start. The later save then
+stays until another is as safe as the fallback was, or stands in for it in the same way. If that frees too little, saves
+wait, and `status` says so. A job that cannot even start for lack of that room does the same after 10 minutes. After as
+long, a fallback also gives way if it is only kept to make lost output again, for which there is no room either. That
+output then stays lost. A job that is paused or has ended keeps it.
+
+A worker that is being drained goes on holding fragments of a job's saves for as long as those would be weaker without
+it. An idle worker that gets SIGTERM stays for 3 s if any job is running, and then until the jobs whose workers are
+being stopped with it have saved. So shutting a whole cluster down leaves fully protected saves.

@@ -169,3 +169,18 @@ These are three saves under `benchmarks/saving/saves_on_slow_hosts.py --in-x 1 -
 busy AMD EPYC machine. Each of the three has one core and an 800 Mbit/s link, and burns that core for each byte as a tunnel
 does, at a rate like that of the slowest of a thousand machines. A save that slows the steps by under 45% commits within
 10 s.
+
+## The pace in 0.4.0
+
+Stepping stops only while each solver copies its pencil into the page cache. To make that quick, it writes over a file
+that already exists: that of an earlier save, or one that the worker has made ready.
+
+The fragments share the network with the steps. So those of a shard over 8 MiB are sent at a measured pace, and a step
+never waits behind many of them.
+
+| While | The pace is |
+| --- | --- |
+| The job is stepping | Such that a shard takes the time of 32 steps, but at most 7.5 s, and 1 s more for each 20 MB beyond 330 MB. It is never under 20 MB/s |
+| Its steps take over 1.45 times as long as before the save | Up to three times slower, until they no longer do. The next save starts at this one's mean pace |
+| The fragments are behind time, after a delay | Up to 1.5 times faster |
+| The job waits for this save so that it can make a required one, is stopping, has ended, or has taken no step for four steps' time and a second | Whatever the link allows |

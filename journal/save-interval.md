@@ -77,3 +77,18 @@ job whose saves cost nothing, in `SaveSchedule`'s test:
 
 The doubling starts from the guess for the pencil's size, not from the 10 s that follow a rollback. From those, a large
 job would pay for a further two or three saves after every failure.
+
+## The rule in 0.4.0
+
+The interval is sqrt(2 C M), for a save that costs C seconds and a failure once in M seconds.
+
+- **C** is the time from a save's start to its commit, less the time that the steps taken meanwhile would have needed
+  without it. It is the mean over the last eight saves with the job's present layout, with a cautious guess counted as one
+  more.
+- **M** comes from the leader's counts of the failures that set a job back, and of the seconds that machines spend on
+  jobs. Both counts fade by half in two days. A new cluster expects each machine to fail twice a year, and the first
+  real failure outweighs that guess.
+
+The first save comes after 10 to 60 s, by the size of the pencils, or 10 s after a failure. Each of a layout's first seven
+saves can at most double the interval. So one save that was held up, as by a full disk, does not leave the job unsaved
+for long.

@@ -130,3 +130,11 @@ each other. In a cold start the leader sent 750 to 850 MB and peaked at 2.4 GB. 
 A third of a crash's work is in `schedule`, and walks and lookups in maps by name are 29% of all of it.
 
 [The next entry](leader-at-ten-thousand.md) traces those, and has later figures.
+
+## When a relay fails in 0.4.0
+
+| Trouble | What happens |
+| --- | --- |
+| A relay's process ends | Those below it turn to the leader at once, over links that they have kept open. Another worker takes its place |
+| A relay that owes an answer is silent for 1 s, or for 2 s in the largest clusters | They turn to the leader, and call that relay again after 10 to 40 s. They go back to it only once it answers |
+| A worker's heartbeat is 2 s overdue | The leader asks it to call directly |

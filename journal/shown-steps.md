@@ -105,3 +105,9 @@ Before, jobs with more than one lineage were not checked at all.
 
 On real processes, comparing a field with its own row is not enough. 0.1.0 passes that once it has gone beyond the rows
 shown, as both are then of the new flow. So the suite also compares a new layout's first row with an undisturbed run.
+
+## Trials in 0.4.0
+
+A new build is tried with the old layout first, and then, unless saves were lost, with the one that the job wants. The job tries
+again whenever yet another layout or build is at hand. If snapshots, planes or probes must be saved on the way, the steps are
+computed twice: first to compare them, and then to save those.

@@ -93,3 +93,24 @@ That leaves a backup whose only callers for 10 s failed within seconds of its ma
 one made within 5 s of a power cut of all workers. An empty
 folder, or one copied before any worker joined, names nobody to wait for: it is taken for a new cluster after 1.25 s, and has
 no job to show. Any worker that knows better still stops it before anything is deleted.
+
+## The wait in 0.4.0
+
+A disk can come back with old contents, as when a virtual machine is restored from a snapshot. To notice that, each
+coordinator's disk has an *age*, which is a count that rises every second. The other coordinators and the workers
+remember it.
+
+So when two coordinators start while the third is down, they wait for the workers, which know whether either disk is an
+old copy. If one is, it waits for the third coordinator. A worker with an empty disk knows nothing, and does not count. Start the
+workers, or the third.
+
+A copy is known by its files' times, also if it was put back in place, or over a running coordinator. One of a folder of 0.2.0 or
+earlier is known only if it kept those times, as `cp -a` does, so make a new backup after the upgrade. Those releases could leave a
+worker with no note. A copy of their folders then needs `accept-loss`, and an upgrade in place does not. A snapshot of a whole volume
+is not known for a copy. Commands name the workers that have yet to call. If the workers were all stopped
+before the coordinators, those that stopped in the last minute count as having been up.
+
+A worker counts at any address, but only with the disk and the name that it had. So a new worker, or one with an empty disk or without its note, does
+not count, and a new cluster has nobody to wait for. One that returns like that, in the same folder of the same machine, is no
+longer awaited, unless the coordinators' folders are copies. If the workers or their disks are gone for good,
+`millrace cluster accept-loss` ends the wait. An ordinary change of leader needs no worker.

@@ -148,3 +148,15 @@ main job has cuts on all sides, so time that again, with more runs, before anyth
 - Changes that cancel in a sum, and errors in the stages' arithmetic that leave the step acceptable.
 - A tile's sums for the diagnostics, between the sweep and the totals.
 - The ghosts of the solve's solution, and a start's whole values before they are split.
+
+## The pairs behind the 5% in the manual
+
+The checks take about 5% of a step. This is a rank's processor time for a step of `millrace bench`, in ms, beside that of a build
+with the sums taken out. Each pencil has 96 x 512 x 90 cells of a turbulent channel at Re_tau 1000, with a first cell of 0.3 wall
+units. The machines were busy, so compare only the runs of a pair.
+
+| Pencils | Precision | AMD EPYC | Without the checks | With them | Cost in each pair, % |
+| --- | --- | --- | --- | --- | --- |
+| One | Double | Zen 4 | 223, 204, 196 | 231, 217, 211 | 4, 6, 7 |
+| Four | Mixed | Zen 4 | 143, 157, 163, 148 | 159, 155, 170, 156 | 12, -1, 4, 5 |
+| 32 | Mixed | Zen 3 | 388, 334, 397 | 392, 355, 422 | 1, 6, 6 |

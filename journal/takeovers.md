@@ -116,3 +116,11 @@ of 90 s went from 1.1 to 1.03 with the longer pause. None of this has yet been t
 `Schedules.KeepThePromisesThroughTakeovers` drains members again and again under the usual faults. On real processes, 52
 rounds of drains within 70 s, most with the old worker, a spare, a member or the leader killed or frozen within 0.12 s, gave 50
 takeovers and 18 attempts. The rows, field, statistics and probes had the bits of an undisturbed job.
+
+## The mesh during a takeover
+
+In a takeover the mesh stays. The solvers finish all messages in flight, and then point
+their connections at the new solver, which has set itself up as they did and so uses the same tags. Restoring needs
+every rank, so they take part, with their own arrays as the source. The old and the new solver have the same rank, so
+they address each other by an extra one that the layout does not use. The new one asks for about 1 MB at a time, eight
+requests ahead, and copies each answer straight into its arrays.

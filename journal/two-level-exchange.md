@@ -51,3 +51,10 @@ On 16 real one-core machines, one run, ms a round:
 | Two levels | 2.3 | 2.3 | 6.5 | 15.5 | 230 |
 
 The automatic rule changes over at 4.4 KB for a group of 16, which lies between the right columns.
+
+## The choice in 0.4.0
+
+The default, `"auto"`, takes two levels if the messages that this saves outweigh the extra bytes and the extra hop. It
+reckons a message at 20 KB, and a hop at seven messages. It also takes two levels for a line of over 49 pencils, if a
+rank would otherwise have more than 100 peers. With 28 x 142 pencils, no rank then has more than 42
+(`MILLRACE_PEERS_ROWS=28 build/solver_tests --gtest_filter='Peers*' --gtest_output=json`).

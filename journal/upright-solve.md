@@ -157,3 +157,18 @@ The *sheets* of this entry are now called *charges*, and its *tiles* *stacks*, s
 The code was tidied at the same time, and the sizes of the compiled kernels were compared before and after, which says more
 than timing on a busy machine. Two moves that looked harmless changed 19 of 475 functions: a plane's strides in a file of their
 own, and a helper class of the ghost coder outside its unnamed namespace. With both undone, one function differs, by 80 bytes.
+
+## Memory, set-up and accuracy in 0.4.0
+
+The solve works in place. With its tables and messages it holds 11 to 12 bytes a point on large pencils (7 in float),
+and about 9 on a lone one. Set-up takes 0.7 s at ny = 1,408. The modes cost half as much to store and to apply if the
+grid and W are exactly symmetric about the centre plane.
+
+`pressure_tests` compares every method with an independent serial solve in extended precision. Its unit is the residual
+that one rounding of the largest p would cause. For a random source every method stays under 8 units, on up to 1,408
+cells in y and in rings of up to 101 pencils. A short wave that is in phase across a whole side gives `surface` 18,
+because a pencil's lone solution is then several times larger than the true one. In float, the same tests take a
+rounding to be 2^-23 on a lone pencil, and 2^-18 where pencils are joined.
+
+The values that a pencil finds for its neighbours' cells agree with the neighbours' own to the same accuracy, but not in
+every bit. Every method keeps to the rules for the same bits.

@@ -84,3 +84,13 @@ A repair still stores its whole manifest, at most once in 2 s. Storing only the 
 to save 0.03 s. That was not built.
 
 Once by hand, a save of 66 shards on 75 real workers lost two of its five racks and the leader at once. It exported the same bytes, and survived six workers again 14 s later.
+
+## Choosing holders in 0.4.0
+
+Holders are chosen outside the owner's rack, though up to two may share it when there are too few others, or five with the wide code.
+
+To choose holders, the machines are put in a circle round which each rack is spread evenly, and an owner takes the next
+that suit. With 24 workers or more the racks are shuffled, since those with neighbouring names often fail together.
+At any cluster size, a worker sends to at most 20 others, and receives from about as many. While a job with shards
+over 8 MiB runs, each worker keeps a connection open to its holders, because on some large networks an unused path takes
+seconds to wake.
