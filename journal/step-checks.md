@@ -138,7 +138,7 @@ Nothing was done about those.
 
 ### On a quiet machine
 
-All the figures above are from a busy one. [The manual](../docs/operations/wrong-bits.md#the-cost) has 689df3fb and e7719115 in turn on a quiet one, with 15 steps
+All the figures above are from a busy one. `docs/wrong-bits.md` of commit 1d5845a6 has 689df3fb and e7719115 in turn on a quiet one, with 15 steps
 after 8 (200 on the small pencil). They include the terms, which cost nothing by themselves. Only the natural grid in mixed precision meets the aim of 4%.
 Double costs more than the shared core had suggested, and four ranks in mixed precision read 22%, though one old run was slower than every new one. The
 main job has cuts on all sides, so time that again, with more runs, before anything else is made cheaper.
