@@ -18,6 +18,7 @@ from pathlib import Path
 from builds import with_sick_disks
 from catalogue import CATALOGUE
 from check import broken_promises, describe_coverage, describe_findings
+from flow_recipes import FLOW_RECIPES
 from history import History
 from hosts import Hosts, why_not_isolated
 from network import ISOLATION
@@ -52,7 +53,7 @@ UNSAVED_CASE = SMALL_CASE | {
     "resources": {"workers": JOB_WORKERS},
 }
 UNSAVED = ["unsaved"]
-ALL_RECIPES = RECIPES | STUDY_RECIPES | {
+ALL_RECIPES = RECIPES | STUDY_RECIPES | FLOW_RECIPES | {
     "fewer": Recipe("fewer", FEWER_CASE), "unsaved": Recipe("unsaved", UNSAVED_CASE)
 }
 

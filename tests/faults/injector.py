@@ -176,11 +176,11 @@ class Injector:
             self.hosts.reconnect(nodes + to)
 
     @contextlib.contextmanager
-    def full(self, nodes: list[Node]) -> Iterator[None]:
+    def full(self, nodes: list[Node], leaving: int = 0) -> Iterator[None]:
         with self.logged("full", nodes):
             for node in nodes:
                 with (node.data / "ballast").open("wb") as file:
-                    while free := shutil.disk_usage(node.data).free:
+                    while (free := shutil.disk_usage(node.data).free - leaving) > 0:
                         with contextlib.suppress(OSError):
                             os.posix_fallocate(file.fileno(), file.seek(0, os.SEEK_END), free)
             yield
