@@ -36,7 +36,7 @@ lint:
 	scripts/lint.sh $(BUILD) $(JOBS)
 
 package: all
-	@scripts/package.sh $(BUILD)/millrace $(BUILD)
+	@scripts/package.sh $(BUILD)/millrace $(BUILD) --newest
 
 clean:
 	rm -rf $(BUILD)

@@ -9,11 +9,29 @@ import pytest
 
 from cluster import BINARY, ROOT, read_rows
 
+# Offers two updates. That of xxhash is the installed library with a mark, and zlib's cannot be had.
+APT_GET = """#!/bin/sh
+[ "$1" = --simulate ] && exec printf 'Inst %s\\n' libxxhash0 zlib1g
+[ "$3" = libxxhash0:amd64 ] || exit 100
+umask 022
+library=usr/lib/x86_64-linux-gnu/libxxhash.so.0
+install -D /$library made/$library && printf updated >> made/$library && mkdir made/DEBIAN
+printf 'Package: libxxhash0\\nVersion: 99\\nArchitecture: amd64\\n' > made/DEBIAN/control
+dpkg-deb --nocheck --build made update.deb
+"""
+
 
 @pytest.mark.skipif(bool(os.environ.get("MILLRACE_SANITIZE")), reason="needs a release build")
-def test_the_package_runs_and_asks_for_nothing_after_glibc_2_34(case, tmp_path):
-    subprocess.run([ROOT / "scripts" / "package.sh", BINARY, tmp_path], check=True)
+def test_the_package_runs_has_updates_and_asks_for_nothing_after_glibc_2_34(case, tmp_path):
+    (tmp_path / "apt-get").write_text(APT_GET)
+    (tmp_path / "apt-get").chmod(0o755)
+    done = subprocess.run([ROOT / "scripts" / "package.sh", BINARY, tmp_path, "--newest"],
+                          env={**os.environ, "PATH": f"{tmp_path}:{os.environ['PATH']}"},
+                          capture_output=True, text=True)
+    assert done.returncode == 0 and "an outdated zlib1g" in done.stderr, done.stderr
     (root,) = tmp_path.glob("millrace-*-x86_64")
+    assert (root / "lib" / "libxxhash.so.0").read_bytes().endswith(b"updated")
+    assert "libxxhash0 99\n" in (root / "licences" / "SOURCES").read_text()
     files = [root / "bin" / "millrace", *root.glob("lib/*"), *root.glob("libexec/*")]
     listing = subprocess.check_output(["objdump", "-p", *files], text=True)
     assert max(map(int, re.findall(r"GLIBC_2\.(\d+)", listing))) <= 34
