@@ -60,7 +60,7 @@ This is the map for [the guarantees](../docs/operations/guarantees.md) of 0.4.0.
 
 Each round starts 3 coordinators and 13 workers in 3 racks. Three users submit, watch, pause, resize and export small
 jobs, with default settings and with each method, scheme and precision. The faults come from
-catalogue.py. Disks are destroyed only once `status` claims full protection, so a false
+`tests/faults/catalogue`. Disks are destroyed only once `status` claims full protection, so a false
 claim loses a save. Partitions and full disks need root, and are otherwise left out.
 
 | Option | Adds |
@@ -68,6 +68,7 @@ claim loses a save. Partitions and full disks need root, and are otherwise left 
 | `--study` | Extending, uploading, branching, archiving, killed commands and tokens. Its faults also drain and remove workers, renew the certificates, wipe disks under an upload, slow a link and garble packets |
 | `--storage` | Disks that die, hang or turn read-only under living workers, damage on full disks, and cuts between pairs of workers. Lost copies must be rebuilt while those last |
 | `--recipes unsaved` | Jobs that show thousands of steps between saves. Its faults make them shrink, or change their build, far from a save |
+| `--recipes cubes,sinusoid,farm` | Solid ground, and turbines with a pulsating drive, a scalar, boxes and averages |
 
 A fault that lasts, even to `inf`, lifts the time limits on later ones for only 60 s. After that it is an excuse only if
 it is on the job's own machines, helps to leave no quorum, or was part of a loss beyond what a save survives.
