@@ -2,13 +2,24 @@
 
 #include <immintrin.h>
 
+#include <chrono>
+
 namespace millrace::inline base {
 namespace {
 
-// Loops follow each other within microseconds, so a short spin saves most wake-ups.
+// To wake sleeping threads can take longer than a small grid's loop. So a thread stays awake until
+// the others have probably finished, though it gives its core to anything else that wants it.
 void await_change(const std::atomic<int>& value, int old) {
-  constexpr int kSpins = 2000;
-  for (int spin = 0; spin < kSpins && value.load() == old; ++spin) _mm_pause();
+  constexpr std::chrono::microseconds kAwakeFor{2000};
+  constexpr int kSpinsBetweenYields = 200;
+  const auto until = std::chrono::steady_clock::now() + kAwakeFor;
+  do {
+    for (int spin = 0; spin < kSpinsBetweenYields; ++spin) {
+      if (value.load() != old) return;
+      _mm_pause();
+    }
+    std::this_thread::yield();
+  } while (std::chrono::steady_clock::now() < until);
   value.wait(old);
 }
 
