@@ -11,6 +11,12 @@ namespace {
 // A message begins with the range of its planes.
 constexpr Index kHeaderBytes = sizeof(Range);
 
+// A large plane does not stay in the cache, so it is prepared in strips of at least this size.
+constexpr Index kStripBytes = 64'000;
+// The correction reads three planes of phi, and finds two in the cache if it follows a strip
+// upwards.
+constexpr Index kPlanesTogether = 8;
+
 Range planes_of(const Message& message) {
   Range y;
   std::memcpy(static_cast<void*>(&y), message.bytes().data(), kHeaderBytes);
@@ -56,6 +62,11 @@ Halo<Real>::Halo(const Block& block, Index depth, const Case& settings, RestingS
   Team& team = block.team;
   const int threads = team.threads.size();
   chunks_ = std::min<Index>(block.box.y.size(), 2 * threads);
+  strips_ =
+      std::clamp<Index>(block.box.z.size() * block.box.x.size() * Index{sizeof(Real)} / kStripBytes,
+                        1, block.box.z.size());
+  // The faces across x are coded from every row of a plane, which should then be warm.
+  planes_together_ = team.layout.in_x() == 1 ? kPlanesTogether : 1;
   // A message's tag tells the direction in which it goes.
   std::array<Tag, 9> tags;
   for (Tag& tag : tags) tag = team.mesh.new_tag();
@@ -120,11 +131,25 @@ void Halo<Real>::begin_messages(Range y, int thread) {
 }
 
 template <class Real>
-void Halo<Real>::add_plane(const HaloFields<Real>& fields, Index j, int thread) {
+void Halo<Real>::add_rows(const HaloFields<Real>& fields, Index j, Range rows, int thread) {
+  const Box& own = block_.box;
+  for (int c = 0; c < kComponents; ++c) {
+    const Box strip = wrap_in_x(fields, c, j, {own.y, rows, own.x});
+    if (rows.begin == own.z.begin)
+      sums_[c]->take_rims(j, strip);
+    else
+      sums_[c]->add_rims(j, strip);
+    if (rows.end < own.z.end) continue;
+    const Range z = wrap_in_z(fields, c, j, {own.y, own.z, strip.x}).z;
+    for (const Range ghosts : {Range{z.begin, own.z.begin}, Range{own.z.end, z.end}})
+      if (!ghosts.empty()) sums_[c]->add_rims(j, {own.y, ghosts, strip.x});
+  }
+  if (rows.end < own.z.end) return;
+
   const Spacing below = spacing_below(j);
   for (Neighbour& neighbour : neighbours_) neighbour.out.coders[thread].encode(fields, j, below);
-  for (Index field = 0; field < count(); ++field)
-    sums_[field]->take_rims(j, wrap_uncut(fields, field, j, block_.box));
+  for (Index field = kComponents; field < count(); ++field)
+    sums_[field]->take_rims(j, wrap_uncut(fields, field, j, own));
 }
 
 template <class Real>
@@ -205,20 +230,22 @@ void Halo<Real>::unpack(const HaloFields<Real>& fields, Index arrival, int threa
 // Along an axis that is not cut, a block is its own neighbour, and may be thinner than its halo.
 // Each ghost is copied from one period nearer, which is a cell of the block or an earlier ghost.
 template <class Real>
-Box Halo<Real>::wrap_uncut(const HaloFields<Real>& fields, Index field, Index j, Box filled) const {
-  const Layout& layout = block_.team.layout;
-  const BasicView<Real>& view = fields[field];
-  if (layout.in_x() == 1) {
-    const Index nx = block_.grid.nx;
-    const Index far = far_depth(field, kU);
-    for (Index k = filled.z.begin; k < filled.z.end; ++k) {
-      Real* line = view.line(j, k);
-      for (Index i = 1; i <= depth_; ++i) line[-i] = line[nx - i];
-      for (Index i = 0; i < far; ++i) line[nx + i] = line[i];
-    }
-    filled.x = {-depth_, nx + far};
+Box Halo<Real>::wrap_in_x(const HaloFields<Real>& fields, Index field, Index j, Box filled) const {
+  if (block_.team.layout.in_x() > 1) return filled;
+  const Index nx = block_.grid.nx;
+  const Index far = far_depth(field, kU);
+  for (Index k = filled.z.begin; k < filled.z.end; ++k) {
+    Real* line = fields[field].line(j, k);
+    for (Index i = 1; i <= depth_; ++i) line[-i] = line[nx - i];
+    for (Index i = 0; i < far; ++i) line[nx + i] = line[i];
   }
-  if (layout.in_z() > 1) return filled;
+  return {filled.y, filled.z, {-depth_, nx + far}};
+}
+
+template <class Real>
+Box Halo<Real>::wrap_in_z(const HaloFields<Real>& fields, Index field, Index j, Box filled) const {
+  if (block_.team.layout.in_z() > 1) return filled;
+  const BasicView<Real>& view = fields[field];
   const Index nz = block_.grid.nz;
   const auto copy_row = [&](Index from, Index to) {
     std::copy_n(&view(j, from, filled.x.begin), filled.x.size(), &view(j, to, filled.x.begin));

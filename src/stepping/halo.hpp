@@ -29,7 +29,9 @@ class Halo {
   // The cells of a field that sits on these faces, with its ghosts in x and z.
   Box filled(std::optional<int> face) const;
 
-  // Calls prepare(j), from any thread, just before plane j is read, and so codes it from the cache.
+  // Calls prepare(j, rows), from any thread, just before those rows of plane j are read, and so
+  // finds them in the cache. A plane's rows come in rising order, on one thread. Only the
+  // velocity's ghosts may be written before the last of them.
   template <class Prepare>
   void send(const HaloFields<Real>& fields, const Prepare& prepare) {
     for (Index field = 0; field < count(); ++field) sums_[field] = &all_sums_.of(fields[field]);
@@ -37,9 +39,15 @@ class Halo {
     block_.team.threads.for_each(chunks_, [&](Index chunk, int thread) {
       const Range y = block_.box.y.part(chunk, chunks_);
       begin_messages(y, thread);
-      for (Index j = y.begin; j < y.end; ++j) {
-        prepare(j);
-        add_plane(fields, j, thread);
+      for (Index first = y.begin; first < y.end; first += planes_together_) {
+        const Range planes = y.intersect({first, first + planes_together_});
+        for (Index strip = 0; strip < strips_; ++strip) {
+          const Range rows = block_.box.z.part(strip, strips_);
+          for (Index j = planes.begin; j < planes.end; ++j) {
+            prepare(j, rows);
+            add_rows(fields, j, rows, thread);
+          }
+        }
       }
       send_messages(chunk, thread);
     });
@@ -51,7 +59,7 @@ class Halo {
   void set_inherited(bool inherited);
 
   void exchange(const HaloFields<Real>& fields) {
-    send(fields, [](Index) {});
+    send(fields, [](Index, Range) {});
     receive(fields);
   }
 
@@ -89,12 +97,16 @@ class Halo {
   }
   Boxes boxes_towards(Index x, Index z, bool ghosts) const;
   void begin_messages(Range y, int thread);
-  void add_plane(const HaloFields<Real>& fields, Index j, int thread);
+  void add_rows(const HaloFields<Real>& fields, Index j, Range rows, int thread);
   void send_messages(Index chunk, int thread);
   void send_held();
   void unpack(const HaloFields<Real>& fields, Index arrival, int thread) const;
-  // Returns `filled`, with what it has added.
-  Box wrap_uncut(const HaloFields<Real>& fields, Index field, Index j, Box filled) const;
+  // Each returns `filled`, with what it has added.
+  Box wrap_in_x(const HaloFields<Real>& fields, Index field, Index j, Box filled) const;
+  Box wrap_in_z(const HaloFields<Real>& fields, Index field, Index j, Box filled) const;
+  Box wrap_uncut(const HaloFields<Real>& fields, Index field, Index j, Box filled) const {
+    return wrap_in_z(fields, field, j, wrap_in_x(fields, field, j, filled));
+  }
   Spacing spacing_below(Index j) const { return {block_.grid, std::max<Index>(j - 1, 0)}; }
 
   const Block& block_;
@@ -103,6 +115,8 @@ class Halo {
   std::array<ArraySums<Real>*, std::tuple_size_v<HaloFields<Real>>> sums_{};  // of the last `send`
   Index depth_;
   Index chunks_;
+  Index strips_;           // of rows, in a plane
+  Index planes_together_;  // that `send` takes a strip through before it begins the next
   std::vector<FieldKind> kinds_;
   std::vector<Rounding> roundings_;
   std::deque<Neighbour> neighbours_;

@@ -18,7 +18,7 @@ Stepper<Real>::Stepper(const Block& block, const Case& settings, const Band& ban
       totals_(block, settings),
       halo_(block, depth, settings, sums_),
       wall_layers_(block, settings, sums_),
-      uncorrected_(block.grid.ny()) {
+      corrected_(block.grid.ny()) {
   for (int thread = 0; thread < block.team.threads.size(); ++thread)
     sweeps_.emplace_back(tables_, check_, thread);
 }
@@ -154,26 +154,29 @@ double Stepper<Real>::correct() {
   // The correction is the last to read the pressures, and overwrites the older one's cells.
   const ArraySums<Real>& of_newer = sums_.of(pressure_);
   std::atomic<bool> rims_hold = true;
-  halo_.send(halo_fields(fields, correction_.p_before), [&](Index j) {
+  halo_.send(halo_fields(fields, correction_.p_before), [&](Index j, Range rows) {
     const Links link = band_.pressure_links(j);
-    CorrectionBits<Real> bits = correct_plane(correction_, j,
-                                              {band_.weight()[j],
-                                               {-moved(kU, j), -moved(kW, j)},
-                                               implicit_time_ * link.below,
-                                               implicit_time_ * link.above,
-                                               tables_.swept_weight(j),
-                                               tables_.curvature_weights(j)},
-                                              tables_.spacings[j]);
-    if (!of_newer.rims_hold(j) || !of_pressure.rims_hold(j)) rims_hold = false;
+    CorrectionBits<Real>& bits = corrected_[j];
+    if (rows.begin == block_.box.z.begin) bits = {};
+    bits.add(correct_rows(correction_, j, rows,
+                          {band_.weight()[j],
+                           {-moved(kU, j), -moved(kW, j)},
+                           implicit_time_ * link.below,
+                           implicit_time_ * link.above,
+                           tables_.swept_weight(j),
+                           tables_.curvature_weights(j)},
+                          tables_.spacings[j]));
     for (int c = 0; c < kComponents; ++c) sums[c]->set_cells(j, bits.velocity[c]);
     of_pressure.set_cells(j, bits.p_before);
+    wall_layers_.clear(fields, j, rows);
+    if (rows.end < block_.box.z.end) return;
+
+    if (!of_newer.rims_hold(j) || !of_pressure.rims_hold(j)) rims_hold = false;
     for (Index field = kComponents; field < means.fields(); ++field) {
       const ShiftBits<Real> shifted = shift_plane(fields[field], j, -moved(field, j));
       bits.read.fields += shifted.read;
       sums[field]->set_cells(j, shifted.written);
     }
-    uncorrected_[j] = bits.read;
-    wall_layers_.clear(fields, j);
   });
   in_flight_ = {fields, correction_.p_before, next_time_};
   if (!rims_hold) of_newer.reject();
@@ -186,7 +189,7 @@ double Stepper<Real>::correct() {
 template <class Real>
 void Stepper<Real>::check_correction(BitSum<Real> p_before) const {
   UncorrectedBits<Real> read;
-  for (const UncorrectedBits<Real>& plane : uncorrected_) read.add(plane);
+  for (const CorrectionBits<Real>& plane : corrected_) read.add(plane.read);
   if (read.p != sums_.of(pressure_).all_cells() || read.p_before != p_before)
     sums_.of(pressure_).reject();
   if (read.fields != delivered_.fields) throw WrongBits("the predicted flow");
@@ -211,7 +214,7 @@ void Stepper<Real>::fill_ghosts(SplitFields<Real>& fields, const BasicView<Real>
                                 double time, bool projected) {
   await_ghosts();
   for (Index j = 0; projected && j < block_.grid.ny(); ++j)
-    wall_layers_.clear(fields.fluctuations, j);
+    wall_layers_.clear(fields.fluctuations, j, block_.box.z);
   halo_.exchange(halo_fields(fields.fluctuations, pressure));
   complete_at_walls(fields, time, projected);
 }

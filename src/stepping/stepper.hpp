@@ -105,7 +105,7 @@ class Stepper {
   };
   std::optional<InFlight> in_flight_;
 
-  std::vector<UncorrectedBits<Real>> uncorrected_;  // for each plane of the last correction
+  std::vector<CorrectionBits<Real>> corrected_;  // for each plane of the last correction
 
   // Of the last prediction.
   DeliveredBits<Real> delivered_;

@@ -56,9 +56,9 @@ void WallLayers<Real>::mirror(const FieldsOf<Real>& fields, const Wall& wall, In
 }
 
 template <class Real>
-void WallLayers<Real>::clear(const FieldsOf<Real>& fields, Index j) const {
+void WallLayers<Real>::clear(const FieldsOf<Real>& fields, Index j, Range rows) const {
   if (!mends(j)) return;
-  for (Index k = block_.box.z.begin; k < block_.box.z.end; ++k)
+  for (Index k = rows.begin; k < rows.end; ++k)
     std::fill_n(fields[kV].line(j, k), block_.box.x.size(), Real{0});
   sums_.of(fields[kV]).set_cells(j, 0);
 }

@@ -17,9 +17,9 @@ class WallLayers {
   // Fills the ghosts beyond the walls. If the velocity is `projected`, and float, it also mends v
   // on the first faces. A second call changes nothing.
   void complete(const FieldsOf<Real>& fields, double time, bool projected);
-  // Sets v in plane j to zero, if `complete` will mend it. A halo is then coded from the same
-  // values after a step as after a restore.
-  void clear(const FieldsOf<Real>& fields, Index j) const;
+  // Sets v in these rows of plane j to zero, if `complete` will mend it. A halo is then coded from
+  // the same values after a step as after a restore.
+  void clear(const FieldsOf<Real>& fields, Index j, Range rows) const;
 
  private:
   bool mends(const Wall& wall, Index face) const;

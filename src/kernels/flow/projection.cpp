@@ -114,7 +114,7 @@ HWY_FLATTEN DeliveredBits<Real> deliver_plane(const Stencil<Real>& velocity, Hor
 // Without kLong, it leaves out the terms that only a long step has.
 template <class Real, bool kLong>
 HWY_FLATTEN CorrectionBits<Real> correct_lines(const Correction<Real>& correction, Index j,
-                                               const PlaneCorrection& plane,
+                                               Range rows, const PlaneCorrection& plane,
                                                const Spacing& spacing) {
   const Spread<Real> all;
   const Correction<Real> c = correction;
@@ -127,10 +127,10 @@ HWY_FLATTEN CorrectionBits<Real> correct_lines(const Correction<Real>& correctio
   const Vector<Real> swept = all(plane.swept);
   const CurvatureWeights curvature_weights = plane.curvature;
   const GustTerm<Real> gust_term(c.gusts, c.step, spacing);
-  BitSum<Real> of_far_u = 0;
+  BitSum<Real> of_far_faces = 0, of_far_phi = 0;
   Bits<Real> of_fields, of_phi, of_p, of_p_before;
   Bits<Real> of_new_u, of_new_v, of_new_w, of_new_p;
-  for (Index k = box.z.begin; k < box.z.end; ++k) {
+  for (Index k = rows.begin; k < rows.end; ++k) {
     Real* u = c.velocity[kU].line(j, k);
     Real* v = c.velocity[kV].line(j, k);
     Real* w = c.velocity[kW].line(j, k);
@@ -140,7 +140,7 @@ HWY_FLATTEN CorrectionBits<Real> correct_lines(const Correction<Real>& correctio
     const Real* behind = c.phi.line(j, k - 1);
     const Real* ahead = c.phi.line(j, k + 1);
     const Real* far_w = c.velocity[kW].line(j, k + 1);
-    of_far_u += bits_of(u[box.x.size()]);
+    of_far_faces += bits_of(u[box.x.size()]);
     const Real* p = c.p.line(j, k);
     Real* p_before = c.p_before.line(j, k);
     Vector<Real> before_behind = load(p_before - 1);  // each is read before it is overwritten
@@ -192,20 +192,24 @@ HWY_FLATTEN CorrectionBits<Real> correct_lines(const Correction<Real>& correctio
       // Past the line's end the old values stay, since the next line's ghosts may be there.
       put(hn::Xor(older, inside(hn::Xor(older, pressure))), p_before, of_new_p);
     });
+    of_far_phi += bits_of(phi[box.x.size()]);
   }
-  return {
-      {of_fields.total() + of_far_u + sum_past_z(c.velocity[kW], {j, j + 1}),
-       of_phi.total() + sum_of_ghosts_ahead(c.phi, {j, j + 1}), of_p.total(), of_p_before.total()},
-      {of_new_u.total(), of_new_v.total(), of_new_w.total()},
-      of_new_p.total()};
+  if (rows.end == box.z.end) {
+    of_far_faces += sum_past_z(c.velocity[kW], {j, j + 1});
+    of_far_phi += sum_past_z(c.phi, {j, j + 1});
+  }
+  return {{of_fields.total() + of_far_faces, of_phi.total() + of_far_phi, of_p.total(),
+           of_p_before.total()},
+          {of_new_u.total(), of_new_v.total(), of_new_w.total()},
+          of_new_p.total()};
 }
 
 template <class Real>
-CorrectionBits<Real> correct_plane(const Correction<Real>& correction, Index j,
-                                   const PlaneCorrection& plane, const Spacing& spacing) {
+CorrectionBits<Real> correct_rows(const Correction<Real>& correction, Index j, Range rows,
+                                  const PlaneCorrection& plane, const Spacing& spacing) {
   if (correction.guess.curved == 0 && plane.swept == 0)
-    return correct_lines<Real, false>(correction, j, plane, spacing);
-  return correct_lines<Real, true>(correction, j, plane, spacing);
+    return correct_lines<Real, false>(correction, j, rows, plane, spacing);
+  return correct_lines<Real, true>(correction, j, rows, plane, spacing);
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE
@@ -226,11 +230,11 @@ DeliveredBits<Real> deliver_plane(const Stencil<Real>& velocity, Horizontal mean
 MILLRACE_IN_BOTH_PRECISIONS(deliver_plane);
 
 template <class Real>
-CorrectionBits<Real> correct_plane(const Correction<Real>& correction, Index j,
-                                   const PlaneCorrection& plane, const Spacing& spacing) {
-  return MILLRACE_CHOSEN(correct_plane<Real>)(correction, j, plane, spacing);
+CorrectionBits<Real> correct_rows(const Correction<Real>& correction, Index j, Range rows,
+                                  const PlaneCorrection& plane, const Spacing& spacing) {
+  return MILLRACE_CHOSEN(correct_rows<Real>)(correction, j, rows, plane, spacing);
 }
-MILLRACE_IN_BOTH_PRECISIONS(correct_plane);
+MILLRACE_IN_BOTH_PRECISIONS(correct_rows);
 
 }  // namespace millrace::inline kernels
 #endif

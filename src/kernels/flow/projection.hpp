@@ -123,11 +123,18 @@ struct CorrectionBits {
   // Of those that it wrote.
   std::array<BitSum<Real>, kComponents> velocity{};
   BitSum<Real> p_before = 0;
+
+  void add(const CorrectionBits& more) {
+    read.add(more.read);
+    for (int c = 0; c < kComponents; ++c) velocity[c] += more.velocity[c];
+    p_before += more.p_before;
+  }
 };
 
-// A whole vector past the end of a line may be overwritten.
+// The rows of a plane must be corrected in rising order. A whole vector past the end of a line may
+// be overwritten.
 template <class Real>
-CorrectionBits<Real> correct_plane(const Correction<Real>& correction, Index j,
-                                   const PlaneCorrection& plane, const Spacing& spacing);
+CorrectionBits<Real> correct_rows(const Correction<Real>& correction, Index j, Range rows,
+                                  const PlaneCorrection& plane, const Spacing& spacing);
 
 }  // namespace millrace::inline kernels
