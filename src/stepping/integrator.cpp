@@ -256,7 +256,6 @@ void Integrator<Real>::start_from(const Start& fill) {
 template <class Real>
 void Integrator<Real>::start_built_in(const Start& fill_scalar) {
   const auto change = guard_.change();
-  stepper_.touch(now_);
   split_built_in_velocity(settings, block, now_);
   split_given(fill_scalar, {kComponents, std::ssize(kinds)});
   finish_start();
@@ -284,7 +283,6 @@ void Integrator<Real>::finish_start() {
   for (double& u : now_.means[kU].inside()) u -= settings.flow.frame_velocity;
   now_.means.seal();
   stepper_.fill_ghosts(now_, pressures_.p, history_.time, false);
-  stepper_.touch(other_);
   if (stepper_.mean_equations().ground) stop_in_ground();
   for (int pass = 0; pass < 2; ++pass) {
     predict({}, now_, now_, {other_, 1, kTakeP}, step_size_.longest());
@@ -333,7 +331,6 @@ void Integrator<Real>::find_first_pressure() {
 template <class Real>
 void Integrator<Real>::restore(ByteView scalars, ArraySource& arrays) {
   read_state(scalars, arrays);
-  stepper_.touch(other_);
   stepper_.fill_ghosts(now_, pressures_.p, history_.time);
   stepper_.fill_ghosts(now_, pressures_.p_before, history_.time);
 }

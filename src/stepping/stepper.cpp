@@ -35,21 +35,6 @@ void Stepper<Real>::keep_sums(const BasicView<Real>& array, const FieldKind& kin
   sums_.add({array, filled, tiling_.tiles, depth_, "the field " + kind.name});
 }
 
-// In a sweep all threads would come to each fresh huge page together, and each would clear a copy.
-template <class Real>
-void Stepper<Real>::touch(const SplitFields<Real>& fields) {
-  ThreadPool& threads = block_.team.threads;
-  const auto touch_lines = [&](const BasicView<Real>& array) {
-    threads.for_each(array.first != nullptr ? threads.size() : 0, [&](Index part, int) {
-      const Range y = array.box.y.part(part, threads.size());
-      for (Index j = y.begin; j < y.end; ++j)
-        for (Index k = array.box.z.begin; k < array.box.z.end; ++k) *array.line(j, k) = 0;
-    });
-  };
-  for (const BasicView<Real>& array : fields.fluctuations) touch_lines(array);
-  touch_lines(solver_->field());
-}
-
 template <class Real>
 void Stepper<Real>::take_sums(const BasicView<Real>& array) {
   ArraySums<Real>& sums = sums_.of(array);
@@ -228,11 +213,9 @@ template <class Real>
 void Stepper<Real>::fill_ghosts(SplitFields<Real>& fields, const BasicView<Real>& pressure,
                                 double time, bool projected) {
   await_ghosts();
-  const HaloFields<Real> all = halo_fields(fields.fluctuations, pressure);
-  halo_.send(all, [&](Index j, Range rows) {
-    if (projected) wall_layers_.clear(fields.fluctuations, j, rows);
-  });
-  halo_.receive(all);
+  for (Index j = 0; projected && j < block_.grid.ny(); ++j)
+    wall_layers_.clear(fields.fluctuations, j, block_.box.z);
+  halo_.exchange(halo_fields(fields.fluctuations, pressure));
   complete_at_walls(fields, time, projected);
 }
 

@@ -46,8 +46,6 @@ class Stepper {
 
   // For each array that it will be given, while that is all zeros.
   void keep_sums(const BasicView<Real>& array, const FieldKind& kind, bool is_pressure);
-  // Takes the memory of these fields, and of phi, ahead of their first use. It spoils their cells.
-  void touch(const SplitFields<Real>& fields);
   // After anything else has written an array's cells. Its ghosts are then to be filled.
   void take_sums(const BasicView<Real>& array);
   void copy(const BasicView<Real>& from, const BasicView<Real>& to);
