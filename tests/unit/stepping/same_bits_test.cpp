@@ -59,6 +59,17 @@ TEST_P(EachMethod, ADeepBandRaisesNoAlarmAtAnyVectorWidth) {
   }
 }
 
+// A ninth of a plane is one strip. A half is two or more, in either precision.
+TEST_P(EachMethod, PlanesThatAreCorrectedInStripsGiveTheSameFlow) {
+  Case settings = channel({8, 8, 261, 251, tanh_faces(20, 3)}, 1e-3);
+  settings.scalars = {{"heat", 0.7, {0.0, 1.0}, {}, 0, 0.1, 0.1}};
+  const Outcome whole = simulate(settings, {GetParam(), 2, 3, 3});
+  for (const auto& [in_x, in_z] : {std::pair{1, 1}, {2, 1}, {1, 2}})
+    EXPECT_LT(distance(whole.arrays, simulate(settings, {GetParam(), 2, in_x, in_z, 3}).arrays),
+              GetParam().either(1e-10, 1e-5))
+        << in_x << " x " << in_z;
+}
+
 TEST(Fingerprint, IsTheSameForAnyVectorWidth) {
   const std::string widest = arithmetic_fingerprint();
   for (const int bits : {64, 128, 256, 512}) {
