@@ -55,8 +55,12 @@ TEST(FixedPoint, RoundsToTheEvenMultipleWhateverTheVectorsAtEitherEnd) {
     }
 }
 
+// Each value takes 12 bits, and half a bit for its group's width. The head takes 16 bytes, the
+// widths are padded by 4, and at most one row of 64 is spare.
 TEST(FixedPoint, TakesOnlyTheBitsAboveTheStep) {
-  EXPECT_LT(written(std::vector(16000, -2047.3), 1).size(), 16000 * 12.55 / 8);
+  const auto bytes_for = [](int count) { return written(std::vector(count, -2047.3), 1).size(); };
+  EXPECT_LE(bytes_for(1600), 1600 * 12.5 / 8 + 84);
+  EXPECT_EQ(bytes_for(17600) - bytes_for(1600), 16000 * 12.5 / 8);
 }
 
 TEST(FixedPoint, KeepsEveryBitWithNoStepAndBesideValuesThatAreNotFinite) {
