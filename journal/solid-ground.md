@@ -51,6 +51,8 @@ state: a solid point takes the momentum that flows to it, and the pressure's. As
 Counting whole cells would make a flat floor's drag first order. Each column's lowest point therefore also stands for the fluid between its
 cell and the surface. The floor's stress was then right to 1e-9. In a steady flow over cubes the drag is within 0.1% of the drive.
 
+Cubes, rotation and turbines needed more: see [bugs/drag-of-cubes.md](bugs/drag-of-cubes.md).
+
 ## The cost
 
 With ground in 18 of 56 planes of 144 x 48 cells, in mixed precision, profiles of 300 steps had 1.33 times the samples of a smooth grid
@@ -75,6 +77,10 @@ A second look found no fault in the definition: h / k is 18, k+ is 10, and the f
 With their own steps the difference is 3.39 ± 0.08, and 3.62 at y+ = 30. The step's effect on the sinusoid is under two standard errors.
 `walls/roughness_function` gave only 3.11 ± 0.06, since this narrow box's smooth flow is 0.26 faster than the law that stands for it.
 
+That figure was checked again, and is right by its definition. At y+ = 54 the law gives 15.53, and 15.53 - 12.39 is 3.14. Moser, Kim and Mansour have 15.51 there,
+so it is the twin that departs from a smooth channel, by 1.7%. At 0.3 of the half-height the law is also within 0.03 of Lee and Moser's channels at 2000 and 5200.
+At y+ = 30 to 100, where a narrow box takes it, it is up to 0.2 too high. A twin cancels such errors of the box and the grid, and the law cannot. Nothing was changed.
+
 ## Does the seepage's error vanish?
 
 The steady flow of `SolidGround.TakesTheDrive...`, whose map has four cells in a period, was run with shorter steps.
@@ -91,6 +97,5 @@ So it does, at first order, though only once the step is short.
 ## Not done
 
 - Scalars. A value on the surface would take the same rates, but a flux needs the cut faces' areas.
-- A point of u on a cube's side is wholly solid, so the drag lacks the drive on its half cell of fluid. That is 3.6% for cubes of four cells that fill an eighth of the box.
 - A finer surface than the points can see, such as a riblet's tip between two of them, is ignored.
 - Spectra of p, local averages of p and the lower wall's shear densities include the ground.

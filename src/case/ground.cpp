@@ -30,6 +30,9 @@ class Column {
   Column(const Case& settings, int component, Index k, Index i)
       : settings_(settings),
         grid_(settings.grid),
+        component_(component),
+        k_(k),
+        i_(i),
         on_faces_(component == kV),
         x_((static_cast<double>(i) + (component == kU ? 0 : 0.5)) * grid_.dx()),
         z_((static_cast<double>(k) + (component == kW ? 0 : 0.5)) * grid_.dz()),
@@ -56,8 +59,21 @@ class Column {
     return nearest < kNearest ? kRateInSolid : settings_.flow.viscosity * std::max(sum, 0.0);
   }
 
-  double overhang(Index j) const {
-    return on_faces_ ? 0 : std::clamp((grid_.y_faces[j] - surface_) / grid_.dy(j), -1.0, 1.0);
+  // The ground in cell j, less the fluid below it, if its point is the lowest that is not solid.
+  double share_of_floor(Index j) const {
+    return on_faces_ ? 0 : std::clamp((seen_surface() - grid_.y_faces[j]) / grid_.dy(j), -1.0, 1.0);
+  }
+
+  // What its points that are not solid add to their shares below the crests, for cubes to have
+  // their true volume. A solid column divides its missed cover among the open ones beside it.
+  double share_of_cubes() const {
+    if (on_faces_ || !relief_of(settings_).has_cubes() || !is_open()) return 0;
+    double share = missed_cover();
+    for (const Column& other : neighbours())
+      if (!other.is_open())
+        share += other.missed_cover() /
+                 static_cast<double>(std::ranges::count_if(other.neighbours(), &Column::is_open));
+    return share;
   }
 
  private:
@@ -72,6 +88,26 @@ class Column {
            relief_of(settings_).height_at(grid_, x_ + part * step[0], z_ + part * step[1]);
   }
 
+  bool is_open() const { return rate(0) != kRateInSolid; }
+
+  // A column that is very near a cube's side is solid to the cube's top.
+  double seen_surface() const {
+    const Relief& relief = relief_of(settings_);
+    return relief.has_cubes() && !is_open() ? grid_.y_faces.front() + relief.crest : surface_;
+  }
+
+  // The part of its area that cubes cover, less that which its points see.
+  double missed_cover() const {
+    const Relief& relief = relief_of(settings_);
+    return relief.cover_of_cubes(grid_, x_, z_) -
+           (seen_surface() - grid_.y_faces.front()) / relief.crest;
+  }
+
+  std::array<Column, 4> neighbours() const {
+    const auto at = [&](Index k, Index i) { return Column(settings_, component_, k, i); };
+    return {at(k_, i_ - 1), at(k_, i_ + 1), at(k_ - 1, i_), at(k_ + 1, i_)};
+  }
+
   double part_to_surface(InPlane step, double y) const {
     return root_between(
         0, 1, [&](double part) { return surface_towards(step, part) >= y ? 1 : -1; }, kHalvings);
@@ -79,6 +115,8 @@ class Column {
 
   const Case& settings_;
   const Grid& grid_;
+  int component_;
+  Index k_, i_;
   bool on_faces_;
   double x_, z_;
   double surface_;
@@ -86,32 +124,40 @@ class Column {
       {{{-grid_.dx(), 0}}, {{grid_.dx(), 0}}, {{0, -grid_.dz()}}, {{0, grid_.dz()}}}};
 };
 
+double part_below_crests(const Case& settings, Index j) {
+  const Grid& grid = settings.grid;
+  const double crests = grid.y_faces.front() + relief_of(settings).crest;
+  return std::clamp((crests - grid.y_faces[j]) / grid.dy(j), 0.0, 1.0);
+}
+
 Ground::Component component_of(const Case& settings, int component, Index planes) {
   const Grid& grid = settings.grid;
   const Box period = relief_of(settings).period(grid),
             columns = columns_of(relief_of(settings), grid);
-  std::vector<float> rates(planes * columns.size()), lowest, overhangs;
-  std::vector<double> solid(grid.ny()), overhung(grid.ny());
+  std::vector<float> rates(planes * columns.size()), shares(rates.size());
+  std::vector<double> points(grid.ny()), volume(grid.ny());  // that are solid
+  Index place = 0;
   for (Index k = columns.z.begin; k < columns.z.end; ++k)
-    for (Index i = columns.x.begin; i < columns.x.end; ++i) {
+    for (Index i = columns.x.begin; i < columns.x.end; ++i, ++place) {
       const Column column(settings, component, k, i);
-      Index first = 0;
+      const double of_cubes = column.share_of_cubes();
+      bool is_lowest = true;
       for (Index j = 0; j < planes; ++j) {
         const double rate = column.rate(j);
-        rates[j * columns.size() + std::ssize(lowest)] = static_cast<float>(rate);
-        if (rate != kRateInSolid) continue;
-        ++solid[j];
-        first = j + 1;
+        const bool is_solid = rate == kRateInSolid;
+        double share = is_solid ? 1 : of_cubes * part_below_crests(settings, j);
+        if (is_lowest && !is_solid) share += column.share_of_floor(j);
+        rates[j * columns.size() + place] = static_cast<float>(rate);
+        volume[j] += shares[j * columns.size() + place] = static_cast<float>(share);
+        if (is_solid) ++points[j];
+        is_lowest = is_solid;
       }
-      lowest.push_back(static_cast<float>(first));
-      overhung.at(first) += overhangs.emplace_back(static_cast<float>(column.overhang(first)));
     }
-  Ground::Component found{
-      MapLines({{0, grid.ny()}, period.z, period.x}, {{0, planes}, columns.z, columns.x}, rates),
-      MapLines(period, columns, lowest), MapLines(period, columns, overhangs)};
+  const Box whole{{0, grid.ny()}, period.z, period.x}, held{{0, planes}, columns.z, columns.x};
+  Ground::Component found{MapLines(whole, held, rates), MapLines(whole, held, shares)};
   for (Index j = 0; j < grid.ny(); ++j) {
-    found.open_share.push_back(1 - solid[j] / static_cast<double>(period.size()));
-    found.volume_share.push_back(1 + (overhung[j] - solid[j]) / static_cast<double>(period.size()));
+    found.open_share.push_back(1 - points[j] / static_cast<double>(period.size()));
+    found.volume_share.push_back(1 - volume[j] / static_cast<double>(period.size()));
   }
   return found;
 }
@@ -143,11 +189,11 @@ Index planes_of_ground(const Case& settings) {
   return relief.exists() ? above - grid.y_faces.begin() + 1 : 0;
 }
 
-// With one more component's worth while it is built.
+// Each component has two maps, and there is one more component's worth while it is built.
 double bytes_of_ground(const Case& settings) {
   if (!relief_of(settings).exists()) return 0;
   const Box columns = columns_of(relief_of(settings), settings.grid);
-  return sizeof(float) *
+  return 2 * sizeof(float) *
          static_cast<double>((kComponents + 1) * planes_of_ground(settings) * columns.z.size() *
                              (columns.x.size() + 2 * MapLines::kRun));
 }

@@ -18,11 +18,11 @@ inline constexpr double kRateInSolid = 0x1p80;
 struct Ground {
   struct Component {
     MapLines rates;
-    // By z and x: the plane of the lowest point that is not solid, and how far the fluid reaches
-    // below that point's cell, over the cell's height. That is negative if it ends within it.
-    MapLines lowest, overhangs;
-    // For each plane of the grid: the share of its points that are not solid; and that with the
-    // overhangs, which adds up to the fluid's true volume.
+    // The part of each point's volume that counts as ground. It is 1 for a solid point, so any
+    // fluid in that point's cell counts with a neighbour, whose share may then be negative.
+    MapLines solid_shares;
+    // For each plane of the grid: the share of its points that are not solid; and 1 less the mean
+    // of their solid shares, which adds up to the fluid's true volume.
     std::vector<double> open_share, volume_share;
   };
 

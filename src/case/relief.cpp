@@ -10,6 +10,13 @@
 namespace millrace::inline cases {
 namespace {
 
+constexpr double kRounding = 1e-9;  // a point on a cube's side is inside it
+
+// Along one axis, from the nearest side. It is negative between the cubes.
+double depth_in_cube(double place, double spacing, double side) {
+  return side / 2 - std::abs(std::remainder(place - side / 2, spacing));
+}
+
 // The values stand at the cells' centres.
 double between_centres(const CellMap& map, double cells_in_x, double cells_in_z) {
   const double x = std::floor(cells_in_x - 0.5), z = std::floor(cells_in_z - 0.5);
@@ -30,14 +37,20 @@ MILLRACE_JSON(Relief, map, shape, spacing, crest, mean_height, mean_deviation, m
 double Relief::height_at(const Grid& grid, double x, double z) const {
   if (map) return between_centres(*map, x / grid.dx(), z / grid.dz());
   const auto share = [&](double place, double length) -> double {
-    constexpr double kRounding = 1e-9;  // a point on a cube's side is inside it
     if (length == 0) return 1;
     if (shape == Shape::sinusoid) return portable::cos(2 * std::numbers::pi * place / length);
     if (shape == Shape::riblets) return 1 - 2 * std::abs(std::remainder(place, length)) / length;
-    return std::abs(std::remainder(place - crest / 2, length)) <= crest / 2 + kRounding ? 1 : 0;
+    return depth_in_cube(place, length, crest) >= -kRounding ? 1 : 0;
   };
   const double product = share(x, spacing[0]) * share(z, spacing[1]);
   return crest * (shape == Shape::sinusoid ? (1 + product) / 2 : product);
+}
+
+double Relief::cover_of_cubes(const Grid& grid, double x, double z) const {
+  const auto cover = [&](double place, double length, double cell) {
+    return length == 0 ? 1 : std::clamp(0.5 + depth_in_cube(place, length, crest) / cell, 0.0, 1.0);
+  };
+  return cover(x, spacing[0], grid.dx()) * cover(z, spacing[1], grid.dz());
 }
 
 Box Relief::period(const Grid& grid) const {
@@ -55,9 +68,10 @@ void Relief::survey(const Grid& grid) {
   part.x.end = std::min(part.x.end + 1, part.x.begin + all.x.size());
   const auto count = static_cast<double>(all.size());
   const auto at_centre = [&](Index k, Index i) {
-    return map ? map->at(0, k, i)
-               : height_at(grid, (static_cast<double>(i) + 0.5) * grid.dx(),
-                           (static_cast<double>(k) + 0.5) * grid.dz());
+    const double x = (static_cast<double>(i) + 0.5) * grid.dx(),
+                 z = (static_cast<double>(k) + 0.5) * grid.dz();
+    if (has_cubes()) return crest * cover_of_cubes(grid, x, z);
+    return map ? map->at(0, k, i) : height_at(grid, x, z);
   };
   std::vector<double> heights;
   mean_height = mean_slope = 0;

@@ -12,6 +12,10 @@ struct Relief {
 
   bool exists() const { return crest > 0; }
   double height_at(const Grid& grid, double x, double z) const;
+  // Only they have upright sides, so that a height at one place may not stand for a whole cell.
+  bool has_cubes() const { return !map && shape == Shape::cubes; }
+  // The part of a cell's area around that place which they cover.
+  double cover_of_cubes(const Grid& grid, double x, double z) const;
   // The cells in z and in x after which it repeats.
   Box period(const Grid& grid) const;
   // Sets the members that follow from the shape.

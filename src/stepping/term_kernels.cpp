@@ -170,7 +170,10 @@ HWY_FLATTEN double sum_term(const terms::Plane& any, const TermSheets<Real>& she
 template <class Real>
 class RowOfForces {
  public:
-  HWY_INLINE void clear() { touched_ = {}; }
+  HWY_INLINE void clear() {
+    touched_ = {};
+    passes_on_ = false;
+  }
 
   template <class Plane>
   HWY_INLINE void add(const Plane& of_term, const TermSheets<Real>& sheets, Index row,
@@ -182,7 +185,16 @@ class RowOfForces {
       if (plane.weight(c) == 0) continue;
       const Real* const from = of(c);
       for (Index i = 0; i < round_up(cells, kVectorValues<Real>); i += kLanes<Real>) {
-        const Vector<Real> value = plane.at(TermCells<Real>(sheets, row, i), c).lanes;
+        const TermCells<Real> here(sheets, row, i);
+        Vector<Real> value;
+        if constexpr (Plane::kIsImplicit) {
+          const auto parts = plane.parts_at(here, c);
+          value = parts.own.lanes;
+          if (c != kV) store(all(plane.weight(c)) * parts.passed_on.lanes, &passed_on_[c][i]);
+          passes_on_ = true;
+        } else {
+          value = plane.at(here, c).lanes;
+        }
         store(load(from + i) + all(plane.weight(c)) * value, &sums_[c][i]);
       }
       touched_[c] = true;
@@ -190,13 +202,19 @@ class RowOfForces {
   }
 
   HWY_INLINE const Real* of(int c) const { return touched_[c] ? sums_[c].data() : kZeros.data(); }
+  // What the ground's drag on u or w has besides, which does no work. Null if there is no ground.
+  HWY_INLINE const Real* passed_on(int c) const {
+    return passes_on_ ? passed_on_[c].data() : nullptr;
+  }
 
  private:
   using Line = std::array<Real, kLongestRow * kVectorValues<Real>>;
   alignas(64) static constexpr Line kZeros{};
 
   alignas(64) std::array<Line, kComponents> sums_;
+  alignas(64) std::array<Line, kComponents> passed_on_;
   std::array<bool, kComponents> touched_{};
+  bool passes_on_ = false;
 };
 
 // The forces of the scalars are summed first, and then the rest. A plane's mean force on v does no
@@ -225,6 +243,8 @@ HWY_FLATTEN void sum_work(std::span<const terms::Plane> planes, const TermSheets
     LineSum<Real> work;
     LineSum<Real> along_x;
     LineSum<Real> along_z;
+    LineSum<Real> passed_x;
+    LineSum<Real> passed_z;
     for (Index row = rows.begin; row < rows.end; ++row) {
       forces.clear();
       for (const bool of_scalars : {true, false}) {
@@ -246,13 +266,18 @@ HWY_FLATTEN void sum_work(std::span<const terms::Plane> planes, const TermSheets
                          multiply_add(force[kV] * v_height, cells.at(kV).lanes,
                                       (force[kW] + all(mean_force.w)) * cells.at(kW).lanes))));
       });
+      if (forces.passed_on(kU) == nullptr) continue;
+      along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
+        passed_x.add(inside(load(forces.passed_on(kU) + i)));
+        passed_z.add(inside(load(forces.passed_on(kW) + i)));
+      });
     }
     const auto cells = static_cast<double>(rows.size() * own.cells.size());
     const Horizontal force{along_x.total(), along_z.total()};
-    groups[group] = {
-        .of_forces = dy * (work.total() + mean.u * (force.u + cells * mean_force.u) +
-                           mean.w * (force.w + cells * mean_force.w)),
-        .pull = {dy * (cells * mean_pull.u - force.u), dy * (cells * mean_pull.w - force.w)}};
+    groups[group] = {.of_forces = dy * (work.total() + mean.u * (force.u + cells * mean_force.u) +
+                                        mean.w * (force.w + cells * mean_force.w)),
+                     .pull = {dy * (cells * mean_pull.u - force.u - passed_x.total()),
+                              dy * (cells * mean_pull.w - force.w - passed_z.total())}};
   });
 }
 

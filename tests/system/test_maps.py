@@ -127,15 +127,19 @@ def test_a_map_in_netcdf_3_is_named_as_such(case, tmp_path):
         "plan", case(grid=GRID, surface={"path": str(tmp_path / "a.nc")}), status=2).stderr
 
 
-def test_a_disc_may_not_cut_a_slope_beside_its_tower(case, tmp_path):
-    ridge = np.zeros((24, 1))
-    ridge[13:16] = 0.7
+@pytest.mark.parametrize("where, height", [
+    (np.s_[13:16], 0.7),  # beside its tower
+    (np.s_[:, 7:9], 0.7),  # two cells behind it
+    (np.s_[:], 0.09),  # just under its rim
+])
+def test_a_discs_force_may_not_reach_the_ground(case, tmp_path, where, height):
+    ridge = np.zeros((24, 32))
+    ridge[where] = height
     file = case(grid=GRID, surface={"path": write(tmp_path / "a.h5", height=ridge)}, turbines=[
         {"position": [1.0, -0.4, 1.5], "diameter": 1.0, "thrust_coefficient": 1.0}])
     assert "disc cuts the ground" in millrace("plan", file, status=2).stderr
 
 
-@pytest.mark.xfail(strict=True, reason="the drag lacks the drive on half a cell beside each side")
 def test_cubes_take_the_drive_of_all_the_fluid(tmp_path, package):
     (tmp_path / "a.toml").write_text("""
         grid = { size = [1, 1, 1], cells = [8, 8, 8] }
@@ -149,7 +153,6 @@ def test_cubes_take_the_drive_of_all_the_fluid(tmp_path, package):
     assert stress == pytest.approx(1 - 0.5**3, rel=0.005)
 
 
-@pytest.mark.xfail(strict=True, reason="stress/coriolis includes a part that falls on the ground")
 def test_a_steady_ekman_layer_over_coarse_cubes_is_in_balance(tmp_path, package):
     (tmp_path / "a.toml").write_text("""
         grid = { size = [1, 1, 1], cells = [8, 24, 8] }

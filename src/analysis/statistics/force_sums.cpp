@@ -32,15 +32,6 @@ struct ForceCells : formula::Place<hn::DFromV<typename At::Vector>> {
   const Flow& flow;
 };
 
-// The part of a point's volume that counts as ground, as in terms::Surface. It is negative where
-// the point also stands for the fluid below its cell.
-template <class Cells>
-HWY_INLINE auto solid_share(const Ground::Component& own, const Cells& cells, Index j) {
-  const auto is_lowest = max(1 - abs(cells.mapped(own.lowest, 0) - static_cast<double>(j)), 0);
-  return cells.mapped(own.rates, j) * (1 / kRateInSolid) -
-         is_lowest * cells.mapped(own.overhangs, 0);
-}
-
 struct GroundInPlane {
   const Ground* ground = nullptr;  // null if none reaches plane j
   Index j = 0;
@@ -55,7 +46,7 @@ GroundInPlane ground_in(const terms::Terms& all, const terms::Where& where) {
 }
 
 // One part of a force, on the fluctuations. What falls on solid ground moves no fluid, and is no
-// part of the ground's drag, so it is left out.
+// part of the ground's drag, so it is left out. But the drag does have the Coriolis force.
 template <class Plane>
 struct ForceInPlane {
   ForceInPlane(const Plane& given, const Flow& now, const Case& settings, GroundInPlane ground = {})
@@ -71,10 +62,11 @@ struct ForceInPlane {
     if (plane.weight(field) == 0) return At::all(0);
     const ForceCells<At> cells{{&grid, travelled, at.k, at.i}, at, flow};
     const auto force = At::all(plane.weight(field)) * plane.at(cells, field).lanes;
-    if (Plane::kIsImplicit || solid.ground == nullptr) return force;
+    if (Plane::kIsImplicit || !terms::kWorksInFull<Plane> || solid.ground == nullptr) return force;
     // The mean force on v is balanced by a pressure of its own, everywhere.
     const auto whole = force + At::all(field == kV ? 0 : plane.on_mean(field));
-    return force - whole * solid_share(solid.ground->components.at(field), cells, solid.j).lanes;
+    const MapLines& shares = solid.ground->components.at(field).solid_shares;
+    return force - whole * cells.mapped(shares, solid.j).lanes;
   }
 
   Plane plane;
@@ -212,15 +204,22 @@ HWY_AFTER_NAMESPACE();
 namespace millrace::inline analysis {
 namespace {
 
+using HWY_NAMESPACE::ground_in;
+using HWY_NAMESPACE::GroundInPlane;
+
 // Calls body(component, k, i, force) for the cells of the block that a part reaches, if it is
-// local.
+// local. As in ForceInPlane, only the force on the fluid counts.
 template <class Plane>
 void for_each_local_force(const Plane& plane, const Flow& flow, const Grid& grid,
-                          const auto& body) {
+                          GroundInPlane solid, const auto& body) {
   if constexpr (terms::kIsLocal<Plane>)
     for (const int c : {kU, kW})
-      terms::for_each_force(plane, grid, c, flow.u.box().z, flow.u.box().x,
-                            [&](Index k, Index i, double force) { body(c, k, i, force); });
+      terms::for_each_force(
+          plane, grid, c, flow.u.box().z, flow.u.box().x, [&](Index k, Index i, double force) {
+            if (solid.ground != nullptr)
+              force *= 1 - *solid.ground->components.at(c).solid_shares.from(solid.j, k, i);
+            body(c, k, i, force);
+          });
 }
 
 }  // namespace
@@ -242,8 +241,11 @@ ForceSums<> sum_force(const Flow& flow, const Case& settings, const terms::Terms
     sums.lower_u += (flow.v(j, k, i) + flow.v(j, k, i - 1)) / 2 * force;
     sums.upper_u += (flow.v(j + 1, k, i) + flow.v(j + 1, k, i - 1)) / 2 * force;
   };
-  all.in_plane(place, {settings.grid, j, flow.time},
-               [&](const auto& plane) { for_each_local_force(plane, flow, settings.grid, add); });
+  const terms::Where where{settings.grid, j, flow.time};
+  const GroundInPlane solid = ground_in(all, where);
+  all.in_plane(place, where, [&](const auto& plane) {
+    for_each_local_force(plane, flow, settings.grid, solid, add);
+  });
   return sums;
 }
 
@@ -254,8 +256,11 @@ DragSums<> sum_local_forces(const Flow& flow, const Case& settings, const terms:
   const auto add = [&](int c, Index /*k*/, Index /*i*/, double force) {
     (c == kU ? sums.x : sums.z) += force;
   };
-  all.in_plane({settings.grid, j, flow.time},
-               [&](const auto& plane) { for_each_local_force(plane, flow, settings.grid, add); });
+  const terms::Where where{settings.grid, j, flow.time};
+  const GroundInPlane solid = ground_in(all, where);
+  all.in_plane(where, [&](const auto& plane) {
+    for_each_local_force(plane, flow, settings.grid, solid, add);
+  });
   return sums;
 }
 

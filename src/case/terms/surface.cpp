@@ -1,8 +1,5 @@
 #include "case/terms/surface.hpp"
 
-#include <numbers>
-
-#include "base/portable_math.hpp"
 #include "case/map_keys.hpp"
 #include "case/terms/turbines.hpp"
 
@@ -13,6 +10,8 @@ constexpr double kFewestCellsInSpacing = 4;
 constexpr double kFewestCellsInSide = 2;  // of a cube, or of the gap between two
 constexpr double kMostMisfit = 0.02;      // of a spacing, over the whole box
 constexpr double kRounding = 1e-9;
+// That a disc's force reaches to either side.
+constexpr auto kCellsAlongDisc = static_cast<Index>(2 * Turbines::kCellsBetweenKnots);
 
 Relief read_map(const Section& section, const Grid& grid) {
   for (const char* key : {"height", "spacing"})
@@ -68,17 +67,21 @@ Relief read_shape(const Section& section, const Case& c) {
   return relief;
 }
 
-// Along the lower half of its rim, about twice in each cell.
+// Looks under all that its force is spread over, about twice in each cell.
 bool cuts_ground(const Turbine& turbine, const Relief& relief, const Grid& grid) {
   const auto [x, y, z] = turbine.position;
-  const double radius = turbine.diameter / 2, yaw = turbine.yaw * std::numbers::pi / 180;
-  const auto points = static_cast<Index>(std::ceil(turbine.diameter / grid.dz()));
+  const double radius = turbine.diameter / 2 + Turbines::rim_of(turbine, grid);
+  const Horizontal axis = turbine.axis();
+  const auto points = static_cast<Index>(std::ceil(2 * radius / grid.dz()));
   for (Index n = -points; n <= points; ++n) {
     const double part = static_cast<double>(n) / static_cast<double>(points);
     const double rim = y - radius * std::sqrt(1 - part * part) - grid.y_faces.front();
-    if (rim + kRounding < relief.height_at(grid, x - part * radius * portable::sin(yaw),
-                                           z + part * radius * portable::cos(yaw)))
-      return true;
+    for (Index half = -2 * kCellsAlongDisc; half <= 2 * kCellsAlongDisc; ++half) {
+      const double along = x + static_cast<double>(half) * grid.dx() / 2;
+      if (std::max(rim, 0.0) + kRounding <
+          relief.height_at(grid, along - part * radius * axis.w, z + part * radius * axis.u))
+        return true;
+    }
   }
   return false;
 }
@@ -99,7 +102,9 @@ void require_fit(const Section& section, const Case& c) {
             "a lower wall that moves");
   for (Index number = 1; const Turbine& turbine : Turbines::of(c))
     refuse_if(cuts_ground(turbine, relief, grid),
-              fmt::format("turbine {}, whose disc cuts the ground; raise it", number++));
+              fmt::format("turbine {}, whose disc cuts the ground; raise it. Its force reaches "
+                          "{:.3g} beyond its rim, and {:.3g} up and down the stream",
+                          number++, Turbines::rim_of(turbine, grid), kCellsAlongDisc * grid.dx()));
 }
 
 void read_surface(const Section& section, Case& c) {
@@ -154,16 +159,24 @@ Surface::Plane Surface::plane_at(const Where& where) const {
   const auto stream = [&](Index up) {
     return Horizontal{where.mean(kU, up) + settings_->flow.frame_velocity, where.mean(kW, up)};
   };
-  return {{},
-          ground_.get(),
-          j,
-          where.drive,
-          settings_->flow.viscosity,
-          where.share_below(),
-          {1 / grid.dx(), 1 / grid.dz()},
-          {1 / grid.dy(std::max<Index>(j - 1, 0)), 1 / grid.dy(j)},
-          {1 / grid.gap(j), 1 / grid.gap(j + 1)},
-          {stream(-1), stream(0), stream(1)}};
+  Plane plane{{},
+              ground_.get(),
+              j,
+              {where.drive.value_or(0), 0},
+              settings_->flow.viscosity,
+              where.share_below(),
+              {1 / grid.dx(), 1 / grid.dz()},
+              {1 / grid.dy(std::max<Index>(j - 1, 0)), 1 / grid.dy(j)},
+              {1 / grid.gap(j), 1 / grid.gap(j + 1)},
+              {stream(-1), stream(0), stream(1)}};
+  if (Rotation::acts(*settings_))
+    Rotation(*settings_).in_plane(where, [&](const Rotation::Plane& rotation) {
+      plane.rotation = rotation;
+      // Its working part is the wind's pressure gradient, which is a drive.
+      const Horizontal whole{rotation.on_mean(kU), rotation.on_mean(kW)};
+      plane.mean_force.add(where.drive ? whole : whole - rotation.working_part());
+    });
+  return plane;
 }
 
 }  // namespace millrace::inline cases::terms

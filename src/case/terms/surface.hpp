@@ -3,6 +3,7 @@
 #pragma once
 
 #include "case/ground.hpp"
+#include "case/terms/rotation.hpp"
 #include "case/terms/term.hpp"
 
 namespace millrace::inline cases::terms {
@@ -17,6 +18,12 @@ class Surface {
   // Once [flow] is read. Throws BadInput if that cannot go with the ground.
   static void require_fit_to_flow(const Section& flow, const Case& settings);
 
+  template <class Value>
+  struct Parts {
+    Value own;        // the force on the point itself
+    Value passed_on;  // counts in the drag, but does no work
+  };
+
   struct Plane : PlaneDefaults {
     static constexpr bool kPullsWall = true;
     static constexpr bool kIsImplicit = true;
@@ -25,24 +32,31 @@ class Surface {
       return field >= kComponents || (field == kV && j == 0) ? 0 : -1;
     }
 
-    // A solid point takes all the momentum that reaches it, and a cut one its rate times its
-    // velocity. The fluid of a column's overhang passes on as much as the point above it.
     template <class Cells>
     MILLRACE_FORMULA auto at(const Cells& cells, int c) const {
+      const auto parts = parts_at(cells, c);
+      return parts.own + parts.passed_on;
+    }
+
+    // A solid point takes all the momentum that reaches it, and a cut one its rate times its
+    // velocity. The fluid in a solid point's cell passes on as much as the point it counts with.
+    template <class Cells>
+    MILLRACE_FORMULA auto parts_at(const Cells& cells, int c) const {
       using Value = typename Cells::Value;
       const Ground::Component& own = ground->components[c];
       const Value rate = cells.mapped(own.rates, j);
       const Value solid = rate * (1 / kRateInSolid);
       const Value damping = (1 - solid) * rate * velocity(cells, c, {});
-      const Value is_lowest = max(1 - abs(cells.mapped(own.lowest, 0) - static_cast<double>(j)), 0);
-      const Value share = solid - is_lowest * cells.mapped(own.overhangs, 0);
-      Value gain = (cells.pressure(-along(c)) - cells.pressure({})) * per_width(c, c) +
-                   (c == kU ? drive : 0);
+      Value gain =
+          (cells.pressure(-along(c)) - cells.pressure({})) * per_width(c, c) + mean_force.of(c);
 #pragma GCC unroll 3
       for (int axis = 0; axis < kComponents; ++axis)
         gain = multiply_add(flux(cells, c, axis, {}) - flux(cells, c, axis, along(axis)),
                             per_width(c, axis), gain);
-      return multiply_add(share, gain - damping, damping);
+      // The Coriolis force on a solid point is that of the moving fluid around it.
+      if (rotation) gain = gain + rotation->at(cells, c);
+      return Parts<Value>{multiply_add(solid, gain, damping),
+                          (cells.mapped(own.solid_shares, j) - solid) * (gain - damping)};
     }
 
     // In the walls' frame.
@@ -69,13 +83,16 @@ class Surface {
 
     const Ground* ground = nullptr;
     Index j = 0;
-    double drive = 0;  // The budgets need the ground's answer to it, which is no part of the drag.
+    // The plane's mean Coriolis force. For the budgets it also has the drive, since they need the
+    // ground's answer to that, which is no part of the drag.
+    Horizontal mean_force;
     double viscosity = 0;
     double share_below = 0;
     Horizontal per_length;
     std::array<double, 2> per_dy{};       // of the plane below, and of this one
     std::array<double, 2> per_gap{};      // across its lower face, and its upper
     std::array<Horizontal, 3> streams{};  // the means below, here and above, in the walls' frame
+    std::optional<Rotation::Plane> rotation{};
   };
 
   explicit Surface(const Case& settings) : settings_(&settings), ground_(ground_of(settings)) {}

@@ -82,7 +82,7 @@ struct Where {
   Index j = 0;
   double time = 0;
   std::array<const double*, kMostFields> means{};  // by plane; null if they are all zero
-  double drive = 0;                                // -dp/dx. It is given only for the budgets
+  std::optional<double> drive{};                   // -dp/dx. It is given only for the budgets
 };
 
 struct PlaneDefaults {

@@ -21,11 +21,6 @@ constexpr double kRounding = 1e-9;
 // over the diameter. It follows from a disc's added mass, which is a third of the diameter cubed.
 constexpr double kResponse = 0.75 * std::numbers::pi;
 
-Horizontal axis_of(const Turbine& turbine) {
-  const double angle = turbine.yaw * std::numbers::pi / 180;
-  return {portable::cos(angle), portable::sin(angle)};
-}
-
 double tallest_cell(const Turbine& turbine, const Grid& grid) {
   double tallest = 0;
   for (Index j = 0; j < grid.ny(); ++j)
@@ -53,7 +48,7 @@ void require_fit(const Section& section, const Turbine& turbine, const Grid& gri
   };
   require_cells('x', diameter / grid.dx(), kFewestCellsAlong);
   require_cells('y', diameter / tallest_cell(turbine, grid), kFewestCellsAcross);
-  require_cells('z', diameter * axis_of(turbine).u / grid.dz(), kFewestCellsAcross);
+  require_cells('z', diameter * turbine.axis().u / grid.dz(), kFewestCellsAcross);
 }
 
 Turbine read_turbine(const Section& section, const Grid& grid) {
@@ -122,6 +117,11 @@ double Turbine::thrust(double velocity) const {
          std::abs(velocity);
 }
 
+Horizontal Turbine::axis() const {
+  const double angle = yaw * std::numbers::pi / 180;
+  return {portable::cos(angle), portable::sin(angle)};
+}
+
 KeyTable Turbines::keys() {
   const auto read = [](const Entry& entry, Case& c) {
     for (const Entry& table : entry.list(kMostTurbines))
@@ -147,6 +147,10 @@ Limits Turbines::limits(const Case& settings) {
                              (2 * kCellsBetweenKnots * settings.grid.dx())};
 }
 
+double Turbines::rim_of(const Turbine& turbine, const Grid& grid) {
+  return kCellsInRim * std::max(tallest_cell(turbine, grid), grid.dz() / turbine.axis().u);
+}
+
 std::string Turbines::column_of(Index number) {
   return fmt::format("turbine_{:03}_velocity", number + 1);
 }
@@ -157,9 +161,9 @@ Turbines::Turbines(const Case& settings)
       })) {}
 
 Turbines::Disc Turbines::disc_of(const Turbine& turbine, const Grid& grid) {
-  const Horizontal axis = axis_of(turbine);
+  const Horizontal axis = turbine.axis();
   const double knot = kCellsBetweenKnots * grid.dx();
-  const double rim = kCellsInRim * std::max(tallest_cell(turbine, grid), grid.dz() / axis.u);
+  const double rim = rim_of(turbine, grid);
   const double outer = turbine.diameter / 2 + rim;
   Disc disc{.turbine = turbine, .half_length = 2 * knot + outer * std::abs(axis.w)};
   Plane& plane = disc.unit;

@@ -12,6 +12,7 @@ struct Turbine {
   // Both are over the density, for that velocity through the disc.
   double thrust(double velocity) const;
   double power(double velocity) const { return thrust(velocity) * velocity; }
+  Horizontal axis() const;
   bool operator==(const Turbine&) const = default;
 
   std::array<double, kComponents> position{};  // of its centre, in the walls' frame
@@ -43,6 +44,8 @@ class Turbines {
   static bool acts(const Case& settings) { return !of(settings).empty(); }
   static Traits traits(const Case& settings);
   static Limits limits(const Case& settings);
+  // The length over which its rim fades to either side.
+  static double rim_of(const Turbine& turbine, const Grid& grid);
   // The column of the diagnostics that has the velocity through a disc. `number` counts from 0.
   static std::string column_of(Index number);
 

@@ -6,7 +6,9 @@ namespace {
 
 // Of a steady flow, in which all that the maps stir up counts as a fluctuation. The path "a" has
 // every map, "bars" has those as ground, and any other has the map of its own name.
-Case steady(std::string_view tables, std::string_view drive = "pressure_gradient = 1") {
+Case steady(std::string_view tables, std::string_view drive = "pressure_gradient = 1",
+            std::string_view grid = "size = [4, 1, 4], cells = [8, 12, 4], stretch = 1",
+            double viscosity = 0.2) {
   const std::vector<float> values{0.1F, 0.3F, 0.4F, 0.2F, 0, 0.1F, 0.2F, 0.1F};
   const auto read = [&](const std::string& path, std::span<const std::string_view> names) {
     NamedMaps maps;
@@ -18,13 +20,13 @@ Case steady(std::string_view tables, std::string_view drive = "pressure_gradient
     return maps;
   };
   const std::string text = fmt::format(R"(
-    grid = {{ size = [4, 1, 4], cells = [8, 12, 4], stretch = 1 }}
+    grid = {{ {} }}
     walls.top = "free-slip"
-    flow = {{ viscosity = 0.2, {}, frame_velocity = 0 }}
+    flow = {{ viscosity = {}, {}, frame_velocity = 0 }}
     time = {{ steps = 1, dt = 0.04 }}
     statistics.start_time = 36
     {})",
-                                       drive, tables);
+                                       grid, viscosity, drive, tables);
   return parse_case(with_maps(text, "steady.toml", read), "steady.toml");
 }
 
@@ -75,6 +77,25 @@ TEST(SolidGround, TheBudgetClosesUnderAGeostrophicWind) {
   expect_closed(statistics_of(steady("surface.path = 'a'",
                                      "geostrophic_wind = [1, 0], rotation = [0, 1, 0]")),
                 "budgets/k/", "surface", 3e-3);
+}
+
+TEST(SolidGround, CoarseCubesAreInBalanceUnderRotationAboutAnyAxis) {
+  const Statistics statistics =
+      statistics_of(steady("surface = { shape = 'cubes', height = 0.5, spacing = 1 }",
+                           "geostrophic_wind = [1, 0], rotation = [0.5, 1, 0.7]",
+                           "size = [1, 1, 1], cells = [4, 12, 4]"));
+  EXPECT_LT(statistics.convergence().stress_balance_error.value(), 1e-3);
+  expect_closed(statistics, "budgets/k/", "surface", 3e-3);
+}
+
+// The floor cuts the lowest cells that its force reaches.
+TEST(SolidGround, ATurbineCountsOnlyInTheFluid) {
+  const Statistics statistics =
+      statistics_of(steady(R"(
+    surface = { shape = "sinusoid", height = 0.07, spacing = 0 }
+    turbines = [{ position = [1, -0.42, 0.5], diameter = 0.76, thrust_coefficient = 4 }])",
+                           "pressure_gradient = 1", "size = [1.5, 1, 1], cells = [8, 8, 8]", 0.05));
+  EXPECT_LT(statistics.convergence().stress_balance_error.value(), 1e-4);
 }
 
 // More of the points of u than of w lie in these bars.

@@ -93,12 +93,41 @@ TEST_P(EachMethod, TheGroundsDragAndWorkBalanceASteadyFlow) {
   for (const char* surface : {kCubes, kSinusoid, kRiblets}) {
     const Case settings = over(surface, "viscosity = 0.1, bulk_velocity = 1");
     const Row last = simulate_until(settings, GetParam(), 4).rows.back();
-    double fluid = 0;
-    for (Index j = 0; const double share : ground_of(settings)->components[kU].volume_share)
-      fluid += share * settings.grid.dy(j++);
+    const double fluid = 2 - relief_of(settings).mean_height;
     EXPECT_NEAR(2 * last.wall_stress / (last.pressure_gradient * fluid), 1, 1e-3) << surface;
     EXPECT_LT(std::abs(last.energy_residual), 5e-3 * last.dissipation) << surface;
   }
+}
+
+// The wind's pressure gradient drives only the fluid, and the Coriolis force turns the whole flow.
+TEST_P(EachMethod, TheDragAndWorkOfCoarseCubesBalanceAnEkmanLayer) {
+  const Case settings = with_file(R"(
+    grid = { size = [1, 1, 1], cells = [4, 12, 4] }
+    walls.top = "free-slip"
+    flow = { viscosity = 0.3, geostrophic_wind = [1, 0], rotation = [0, 1, 0] }
+    surface = { shape = "cubes", height = 0.5, spacing = 1 }
+    initial.kind = "laminar")");
+  Outcome outcome = simulate_until(settings, GetParam(), 8);
+  Row& last = outcome.rows.back();
+  EXPECT_NEAR(last["bottom_stress_z"] / (2 * (last.bulk_velocity - 0.875)), 1, 2e-3);
+  EXPECT_LT(std::abs(last.energy_residual), 5e-3 * last.dissipation);
+}
+
+// Their sides lie on faces, on centres, between them, and so near a face that its points are solid.
+TEST(Ground, CubesHaveTheirTrueVolumeWhereverTheirSidesLie) {
+  for (const double side : {0.25, 0.3125, 0.29, 0.35, 0.37495})
+    for (const auto& [in_x, in_z] : {InPlane{1, 1}, {0.75, 2.0 / 3}, {0, 1}, {1.5, 0}}) {
+      const Case settings =
+          over(fmt::format("shape = 'cubes', height = {}, spacing = [{}, {}]", side, in_x, in_z));
+      const double mean = side * (in_x > 0 ? side / in_x : 1) * (in_z > 0 ? side / in_z : 1);
+      EXPECT_NEAR(relief_of(settings).mean_height, mean, 1e-12) << side << " " << in_x;
+      for (const int c : {kU, kW}) {
+        double fluid = 0;
+        for (Index j = 0; const double share : ground_of(settings)->components.at(c).volume_share)
+          fluid += share * settings.grid.dy(j++);
+        EXPECT_NEAR(fluid, 2 - mean, 1e-7) << side << " " << in_x << " " << c;
+      }
+    }
 }
 
 TEST(Ground, TheFlowThroughItFallsWithTheStep) {
