@@ -11,7 +11,7 @@ declare -A sets=(
           python3-pytest-xdist python3-pytest-timeout python3-numpy python3-scipy python3-h5py
           python3-xarray python3-h5netcdf python3-matplotlib python3-pandas python3-pip
           python3-setuptools python3-wheel chromium chromium-driver python3-selenium
-          chromium-sandbox curl openssl procps iproute2 nftables"
+          chromium-sandbox curl openssl procps iproute2 nftables strace"
   [lint]="clang-format clang-tidy flake8 mypy shellcheck"
 )
 

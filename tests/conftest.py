@@ -1,7 +1,20 @@
+import ctypes
 import os
 import shutil
+import subprocess
 
 import pytest
+
+CLONE_NEWNET = 0x40000000
+
+
+def pytest_configure():
+    """Gives each of pytest's processes a loopback of its own, which the system allows only to root.
+
+    No other test can then take the ports of a node that is down, or answer in its place.
+    """
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0:
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 @pytest.fixture(scope="session", autouse=True)
