@@ -13,10 +13,11 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
+import process_groups
 from builds import write_other_build
 from network import ISOLATION, Network, link_of, run
 
@@ -50,28 +51,12 @@ class Node:
     def role(self) -> str:
         return self.name.split("-")[0]
 
-    def members(self) -> Iterator[int]:
+    def members(self) -> Iterable[int]:
         """The living processes of its group."""
-        for stat in Path("/proc").glob("[0-9]*/stat"):
-            with contextlib.suppress(OSError):
-                state, _, group = stat.read_text().rpartition(")")[2].split()[:3]
-                if self.process and int(group) == self.process.pid:
-                    if state != "Z" or len(os.listdir(stat.parent / "task")) > 1:
-                        yield int(stat.parent.name)
-
-    def is_frozen(self) -> bool:
-        """Whether every thread of its group has stopped, which a signal does not wait for."""
-        for member in self.members():
-            for stat in glob.glob(f"/proc/{member}/task/*/stat"):
-                with contextlib.suppress(OSError):
-                    if Path(stat).read_text().rpartition(")")[2].split()[0] not in "TtZX":
-                        return False
-        return True
+        return process_groups.members(self.process.pid) if self.process else ()
 
     def signal(self, number: int) -> None:
-        if self.process:
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(self.process.pid, number)
+        process_groups.send(groups_of([self]), number)
 
     def children(self) -> list[int]:
         """A worker's solver, or a coordinator's etcd."""
@@ -90,6 +75,10 @@ class Node:
     def wipe(self) -> None:
         for path in self.data.iterdir():
             shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
+def groups_of(nodes: list[Node]) -> list[int]:
+    return [node.process.pid for node in nodes if node.process]
 
 
 class Hosts:
@@ -150,19 +139,11 @@ class Hosts:
 
     @staticmethod
     def freeze(nodes: list[Node]) -> None:
-        running = nodes
-        while running:
-            for node in running:  # again, for a child that was being started
-                node.signal(signal.SIGSTOP)
-            running = [node for node in running if not node.is_frozen()]
+        process_groups.freeze(groups_of(nodes))
 
     def kill(self, nodes: list[Node]) -> None:
+        process_groups.kill(groups_of(nodes))
         for node in nodes:
-            node.signal(signal.SIGKILL)
-        for node in nodes:
-            while any(node.members()):
-                node.signal(signal.SIGKILL)
-                time.sleep(0.02)
             if node.process:
                 node.process.wait()
             node.process = None

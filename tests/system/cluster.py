@@ -10,6 +10,8 @@ import subprocess
 import time
 from pathlib import Path
 
+import process_groups
+
 ROOT = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("MILLRACE", ROOT / "build" / "millrace")).resolve()
 # A sanitizer makes the arithmetic many times slower.
@@ -96,12 +98,20 @@ def background(*arguments, **options):
 
 
 def wait_until(probe, timeout=120):
-    """Gives the first true value of probe()."""
+    """Gives the first true value of probe().
+
+    Nodes rename and remove files while it looks, so a probe that misses a file counts as false.
+    """
     deadline = time.monotonic() + timeout * PATIENCE
-    while not (value := probe()):
-        assert time.monotonic() < deadline, f"still false after {timeout * PATIENCE} s"
+    while True:
+        try:
+            if value := probe():
+                return value
+            outcome = "still false"
+        except FileNotFoundError as error:
+            outcome = error
+        assert time.monotonic() < deadline, f"{outcome} after {timeout * PATIENCE} s"
         time.sleep(0.05)
-    return value
 
 
 def holds_for(seconds, probe):
@@ -240,4 +250,4 @@ class Cluster:
             claim_ports(node["address"].rpartition(":")[2])
         os.killpg(node["pid"], number)
         if number == signal.SIGKILL:
-            wait_until(lambda: all(group != node["pid"] for group, _ in living_processes()))
+            process_groups.kill([node["pid"]])

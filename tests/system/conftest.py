@@ -17,8 +17,9 @@ from test_starts import ONE_STEP
 def stop_clusters(tmp_path):
     """Stops every local cluster that a test leaves in its folder, however the test ends."""
     yield
-    for shape in tmp_path.rglob("local.json"):
-        Cluster(shape.parent).down()
+    for folder, _, names in os.walk(tmp_path):  # rglob fails if a node removes a folder meanwhile
+        if "local.json" in names:
+            Cluster(folder).down()
 
 
 @pytest.fixture

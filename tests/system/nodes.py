@@ -6,6 +6,7 @@ import shutil
 import signal
 from pathlib import Path
 
+import process_groups
 from api import Api
 from cluster import background, claim_ports, living_processes, wait_until
 
@@ -43,14 +44,15 @@ class Nodes(contextlib.ExitStack):
         return found
 
     def signal(self, number, *names):
-        for group in self.groups(*names):
-            os.killpg(group, number)
+        process_groups.send(self.groups(*names), number)
+
+    def freeze(self, *names):
+        process_groups.freeze(self.groups(*names))
 
     def kill(self, *names):
         groups = self.groups(*names)
-        for number in signal.SIGSTOP, signal.SIGKILL:
-            self.signal(number, *names)
-        wait_until(lambda: not groups & {group for group, _ in living_processes()})
+        process_groups.send(groups, signal.SIGSTOP)  # so that none outlives another
+        process_groups.kill(groups)
 
     def put_back(self, name, copy: Path):
         shutil.rmtree(self.data(name), ignore_errors=True)

@@ -6,7 +6,8 @@ import signal
 
 import xarray as xr
 
-from cluster import family_of, wait_until
+from cluster import wait_until
+from process_groups import freeze
 
 FILES = "probes.h5", "planes/x_1.h5", "planes/y_1.h5", "planes/z_1.h5"
 OUTPUT = {"probes": [[1.0, 0.0, 2.9], [2.0, 0.5, 0.1], [3.0, 0.2, 1.7]],
@@ -65,11 +66,9 @@ def test_a_copy_of_a_running_coordinator_gets_back_what_was_joined_since(start_c
     wanted = records(cluster.export(job, tmp_path / "before"))
     named = stored(cluster)
     data, pid = cluster.folder / "nodes/coordinator-1", cluster.nodes(role="coordinator")[0]["pid"]
-    for each in family_of(pid):
-        os.kill(each, signal.SIGSTOP)
+    freeze([pid])
     shutil.copytree(data, tmp_path / "copy", ignore=shutil.ignore_patterns("*.sock*"))
-    for each in family_of(pid):
-        os.kill(each, signal.SIGCONT)
+    os.killpg(pid, signal.SIGCONT)
 
     cluster.command("extend", job, "--steps", 100_000)
     wait_until(lambda: not named & stored(cluster))

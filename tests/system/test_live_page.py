@@ -175,7 +175,7 @@ def test_a_lost_worker_stays_in_the_history_and_old_plots_say_so(start_cluster, 
     cluster.command("pause", job)
     browser.wait_for(f"It waits for `millrace resume {job}`", "#job-facts")
     for shard in cluster.folder.glob("nodes/*/storage/save-*"):
-        shutil.rmtree(shard)
+        shutil.rmtree(shard, ignore_errors=True)  # a worker may be removing the save before
     cluster.kill(cluster.nodes(leader=True)[0])  # which may have read that save already
     cluster.up()
 

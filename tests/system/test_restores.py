@@ -147,7 +147,7 @@ def test_a_sole_survivor_calls_the_empty_disk_and_not_an_old_one(start_cluster, 
     with Nodes(cluster) as nodes:
         old, emptied, survivor = nodes.coordinators
         wait_until(lambda: age(nodes, old) > 1)
-        nodes.signal(signal.SIGSTOP, old)
+        nodes.freeze(old)
         shutil.copytree(nodes.data(old), tmp_path / "old")
         copied = age(nodes, old)
         nodes.signal(signal.SIGCONT, old)
@@ -274,7 +274,7 @@ def test_a_backup_exports_a_job_that_has_been_archived_since(
     cluster.watch(job)
     with Nodes(cluster) as nodes:
         (lone,) = nodes.coordinators
-        nodes.signal(signal.SIGSTOP, lone)
+        nodes.freeze(lone)
         shutil.copytree(nodes.data(lone), tmp_path / "backup")
         nodes.signal(signal.SIGCONT, lone)
         cluster.command("archive", job, "--out", tmp_path / "archive")
@@ -434,7 +434,7 @@ def test_records_that_lack_only_changes_of_users_are_known_to_be_old(start_clust
         cluster.command("user", "add", "ada", "--out", tmp_path / "ada")
         testimony = nodes.data(worker) / "testimony.json"
         wait_until(testimony.exists)
-        nodes.signal(signal.SIGSTOP, lone)
+        nodes.freeze(lone)
         shutil.copytree(nodes.data(lone), tmp_path / "snapshot")
         nodes.signal(signal.SIGCONT, lone)
         # The first change of the worker's note may be of a mark from before the snapshot.

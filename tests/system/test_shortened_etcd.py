@@ -35,7 +35,7 @@ def test_refuted_records_delete_no_file(start_cluster, case, tmp_path, coordinat
     cluster.watch(cluster.submit(case()))
     with Nodes(cluster) as nodes:
         names = nodes.coordinators
-        nodes.signal(signal.SIGSTOP, *names)
+        nodes.freeze(*names)
         for name in names:
             shutil.copytree(nodes.data(name) / "etcd", tmp_path / name)
         nodes.signal(signal.SIGCONT, *names)
@@ -72,7 +72,7 @@ def test_a_last_change_that_etcd_lacks_is_taken_from_the_spare_log(
         nodes.kill(*nodes.workers)
         wait_until(lambda: cluster.nodes(role="worker", state="down"))
         cluster.command("user", "add", "bo", "--out", tmp_path / "bo")
-        nodes.signal(signal.SIGSTOP, lone)
+        nodes.freeze(lone)
         shutil.copytree(nodes.data(lone) / "etcd", tmp_path / "old")
         before = log.stat().st_size
         nodes.signal(signal.SIGCONT, lone)

@@ -9,6 +9,7 @@ import pytest
 
 from api import Api
 from cluster import background, wait_until
+from process_groups import freeze
 
 ENDLESS = {"time": {"steps": 10**8}, "checkpoint": {"every_steps": 200}}
 
@@ -48,7 +49,7 @@ def test_an_old_disk_and_a_coordinator_that_was_down_make_no_quorum(
     (late,), (old, absent) = cluster.nodes(leader=True), cluster.nodes(leader=False)
     workers = cluster.nodes(role="worker")
     cluster.kill(absent)
-    cluster.kill(old, signal.SIGSTOP)
+    freeze([old["pid"]])
     shutil.copytree(old["data_dir"], tmp_path / "backup")
     copied = age(old)
     cluster.kill(old, signal.SIGCONT)

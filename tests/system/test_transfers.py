@@ -91,7 +91,7 @@ def test_fields_pass_no_coordinator_unless_the_workers_are_out_of_reach(
 def test_a_client_rebuilds_the_shard_of_a_worker_that_is_down(cluster, job, relay, tmp_path):
     calm = data_in(cluster.export(job, tmp_path / "calm"))
     cluster.kill(next(node for node in cluster.nodes(role="worker")
-                      if any(Path(node["data_dir"]).rglob("save-*-30/1.shard"))))
+                      if any(Path(node["data_dir"]).glob("storage/save-*-30/1.shard"))))
     with relay(asked := [], True) as user:
         assert data_in(user.export(job, tmp_path / "out")) == calm
     assert "/v1/datasets/read" not in asked
