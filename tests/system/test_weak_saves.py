@@ -176,10 +176,15 @@ def test_a_rebuild_that_gives_other_bits_stores_none_and_the_job_offers_a_branch
     for node in others:
         cluster.kill(node)
     wait_until(lambda: len(cluster.nodes(role="worker", state="down")) == 3)
-    cluster.command("extend", job, "--steps", 1000)
+    cluster.command("extend", job, "--steps", 10**6)
     [member] = cluster.wait_for(job, lambda now: now["step"] > 20)["nodes"]
     cluster.command("drain", member)
-    cluster.wait_for(job, lambda now: (now["state"], now["saved_step"]) == ("finished", 1000))
+    cluster.wait_for(job, lambda now: now["step"] > 1000 and now["nodes"] not in ([], [member]))
+    cluster.command("pause", job)
+    end = cluster.status(job)["saved_step"] + 10
+    cluster.command("extend", job, "--steps", end)
+    cluster.command("resume", job)
+    assert cluster.wait_for(job)["saved_step"] == end
     cluster.command("drain", member, "--undo")
     before = cluster.export(job, tmp_path / "before")
     destroy(cluster, [first, second])
@@ -188,8 +193,8 @@ def test_a_rebuild_that_gives_other_bits_stores_none_and_the_job_offers_a_branch
         patch.setenv("LD_PRELOAD", library("other_round_off"))
         cluster.up()
     status = cluster.wait_for(job, "paused")
-    assert f"job = {job} and step = 20" in status["reason"] and status["saved_step"] == 1000
-    assert not list(cluster.folder.glob(f"nodes/*/storage/save-{job}-*-1000/*"))
+    assert f"job = {job} and step = 20" in status["reason"] and status["saved_step"] == end
+    assert not list(cluster.folder.glob(f"nodes/*/storage/save-{job}-*-{end}/*"))
 
     cluster.down()
     cluster.up().command("resume", job)
