@@ -28,7 +28,7 @@ test:
 	cmake --build $(BUILD) -j $(JOBS) --target millrace tests
 	ctest --test-dir $(BUILD) -j $$(( $(JOBS) / 2 + 1 )) --output-on-failure --no-tests=error
 	MILLRACE=$(abspath $(BUILD))/millrace MILLRACE_SANITIZE=$(SANITIZE) \
-		$(PYTHON) -m pytest -q -n $$(( $(JOBS) / 5 + 2 )) $(if $(SANITIZE),-m "not measures_resources")
+		$(PYTHON) -m pytest -q -n $$(( $(JOBS) / 3 + 2 )) $(if $(SANITIZE),-m "not measures_resources")
 
 lint:
 	@scripts/install_dependencies.sh build test lint
