@@ -37,3 +37,6 @@ With the step itself cheaper, 30 to 40% of a start's processor time is the kerne
 
 On a 32-core Zen 3 with a busy host, a start then took 2.12 and 2.10 s against 689df3fb's 4.06, 3.46 and 2.98, which is 0.61. A restore took 1.00 and 1.06 against 0.98, 1.00 and 0.84. A third run of the new build
 ran out of time. **So both are still missed.** Of a restore's 0.68 s on a smaller grid, the first step with its checks took 0.28 and reading into new pages 0.18. Halving that would need the memory to be ready beforehand.
+
+On the large grid with eight threads, a restore's 0.71 s were 0.04 of set-up, 0.23 of reading, 0.05 of ghosts and 0.32 of the first step with its checks. So that step alone is about half of
+0.3.0's whole wait. [Touching the pages beforehand](many-threads.md#what-lost) only moved the time.

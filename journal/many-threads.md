@@ -50,3 +50,16 @@ That is 0.3.0's figure again, and about 3% of the step. The phase reads six arra
 **Not built: tiles that are cut in y.** With 32 threads a tile of `demo` has four rows, so the stages do 1.75 times the work and read 2.75 times the bytes. Two layers would allow
 deeper tiles, and I estimate 0.7 to 0.9 of the stages' time. But an implicit system may cross the cut at any step, so a layer must be able to begin again lower down, and the planes that it then borrows
 need sums of their own. The large grid would gain nothing: its sheets hold 20 rows at most, so two layers would make 36 tiles for 32 threads.
+
+## One thread: nothing was kept
+
+On a pencil the profile is flat. The momentum kernel is 95 operations in 155 instructions, and nothing else is over 7% of a step. These trials ran on a shared Zen 4, in mixed precision on 2 x 2 pencils
+of 96 x 512 x 90, with the variants in turn every few planes. "Keep three trials on one thread's kernels" holds the first three as a patch.
+
+| Trial | Its kernel's time |
+| --- | --- |
+| The search for fast cells lists the vectors whose v might be fast, and finds rooms only for those | 1.3 to 1.5, and 1.3 to 1.5 with long rows on a natural grid. I had expected 0.65 |
+| Near the end of a plane the substitution fetches the start of the one below; or it always fetches a plane ahead | 1.03; 1.11 |
+| Each line of ghosts across x fetches a third of its rows, since three share a cache line; the same into the first cache; no fetching | Decoding 0.97; 1.2; 1.25. The first is 0.1% of a step |
+| GCC's `--param=lim-expensive=1`, which spreads more of the momentum kernel's weights before its loop. Timed alone, on zeros | 0.94 to 0.99 with AVX2, and 0.95 to 1.02 with AVX-512. That is 1% of a step at most, and clang-tidy complains of the option |
+| That with `-fschedule-insns -fsched-pressure` | 0.95 to 1.03 |

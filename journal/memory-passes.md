@@ -50,7 +50,7 @@ Processor time of a rank, in ms a step. "Before" is c8683e9d. "After" also has t
 | `demo` there, on 32 threads | 107, 106, 113 | | 123, 129, 128 |
 
 So where latency was the limit, a step takes about 0.8 of what it did. Fetching saves no bytes, though. With 32 ranks on one memory a step costs what 0.3.0's did, and the gain is its length.
-**`demo` on 32 threads is still a fifth dearer than in 0.3.0.** I did not profile it. Its tiles then have four rows, so each rim is larger than its tile, and is summed twice.
+**`demo` on 32 threads is still a fifth dearer than in 0.3.0.** I did not profile it. Its tiles then have four rows, so each rim is larger than its tile, and is summed twice. [That was not the cause](many-threads.md).
 
 ## The phases against their rooflines
 
