@@ -28,11 +28,6 @@ again, bit for bit, and the old checksum proves it. Nothing else in the leader l
   workers change or restart, by each new leader, and daily.
 - **Sparing.** Records are *missing* until a leader has found their files in the present era. No joined dataset that may span missing
   records is deleted. That follows from stored records alone, so `accept-loss` writes no more than before, and a change of leader loses nothing.
-- **Archived or joined?** Both leave a part's holders without it, and the joined dataset's own holders may all be off. But records are
-  given up only from the earliest, which could only be a join's first part. So the owner of a first part's first shard is also given each
-  later manifest, and nothing is given up before that worker has been asked. That adds one worker for each level of joins.
-
-## Left
-
-If that owner was replaced by a repair between the copy and the join, and every holder of the joined dataset is off during the restore,
-the records are taken for archived. If a worker slept through `archive` with a joined manifest, the records are awaited until `forget`.
+- **Archived or joined?** Both leave a part's holders without it, and the joined dataset's own holders may all be off. At first the owner
+  of a first part's first shard was given each later manifest too, and nothing was given up before that worker had been asked. That lost
+  the records if a repair had replaced the owner. Now only [a receipt](receipts.md) shows that they were archived.

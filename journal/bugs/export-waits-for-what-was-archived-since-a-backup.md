@@ -15,8 +15,8 @@ each worker would be proof instead of inference, but would grow with every save.
 At first one leader had to hear from all those workers. Their names are now stored with the dataset, until they have a sound
 copy again.
 
-**Still open.** A snapshot whose last holder has come back with an empty disk is waited for, until `forget`. The workers say
-the same as after a real loss, in which the others' files vanished, and an export must not leave that out unasked.
+**Later.** That inference could lose data, and left a snapshot waiting if a holder came back with an empty disk.
+[Receipts](../receipts.md) replaced it.
 
 **Test.** `test_a_backup_exports_a_job_that_has_been_archived_since` in `tests/system/test_restores.py`, and
 `ArchivedSince` in `tests/unit/leader/archived_test.cpp`.

@@ -257,15 +257,7 @@ def test_a_backup_brings_back_a_job_whose_save_has_moved_since(start_cluster, ca
     assert (tmp_path / "after" / "final.h5").read_bytes() == field
 
 
-NOT_ENOUGH_DELETERS = pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="it cannot be told from a real loss")
-
-
-@pytest.mark.parametrize("one_worker", [
-    "is up",
-    pytest.param("lost its disk", marks=NOT_ENOUGH_DELETERS),
-    "calls a later leader"])
+@pytest.mark.parametrize("one_worker", ["is up", "lost its disk", "calls a later leader"])
 def test_a_backup_exports_a_job_that_has_been_archived_since(
     start_cluster, case, tmp_path, one_worker
 ):
@@ -297,7 +289,7 @@ def test_a_backup_exports_a_job_that_has_been_archived_since(
             nodes.kill(lone)
             nodes.start(lone, last)
         wait_until(lambda: not cluster.nodes(role="worker", state="down"))
-        assert not holds_for(3, lambda: cluster.status(job)["snapshots"])
+        wait_until(lambda: not cluster.status(job)["snapshots"])
         cluster.command("export", job, "--out", tmp_path / "after", timeout=15)
         assert (tmp_path / "after" / "final.h5").exists()
         assert "workers have deleted its snapshot" in cluster.command("logs", job).stdout

@@ -6,46 +6,29 @@
 
 namespace millrace::leader {
 
-// A worker deletes a dataset only when it is told that nothing needs it, and keeps the copies that
-// a repair has moved. So one that has obeyed newer records, and lacks a copy on the disk that these
-// records name, was told so.
-//
-// Its word is stored, since it testifies only once and the others may call a later leader. But its
-// folder may be restored, and so may records from before its copy was repaired. So a word counts
-// only while that worker is calling, and has shown this leader that it still lacks the copy.
+// A dataset is given up only if a worker has shown a receipt for it. That its holders lack it
+// proves nothing, since it may have been joined or moved onto workers that are off. And it stays
+// while it may still be read, as when the workers' folders have been restored too.
 class ArchivedSince {
  public:
-  // Of every heartbeat, before `hear`.
-  void note_call(Cluster& cluster, const Heartbeat& heartbeat);
-  // For every lease.
-  void note_presence(const Cluster& cluster, const WorkerInfo& info);
-  // Of a worker that has obeyed records that the cluster lacks.
-  void hear(const Cluster& cluster, const Heartbeat& heartbeat);
-  // While the loss of those records stands accepted, which began that era.
+  // Of every heartbeat on a worker's own link. `is_taken` if it goes on to the table of copies.
+  void hear(const Cluster& cluster, const Heartbeat& heartbeat, bool is_taken);
+  // Only while the leader is behind no worker.
   void give_up(Cluster& cluster);
 
  private:
   struct Caller {
-    std::string boot_id;
-    double date = 0;  // of its last call
-    bool has_testified = false;
-    std::vector<DatasetId> joined;  // the joined datasets in its last inventory
+    double date = 0;                   // of its last call
+    std::vector<DatasetId> inventory;  // sorted
   };
 
-  void retract(const NodeName& name);
-  void check_stored_words(Cluster& cluster, const Heartbeat& heartbeat);
-  void store_deleters(Cluster& cluster);
-  void note_joined(const Heartbeat& heartbeat);
-  bool may_have_been_joined(Cluster& cluster, const Dataset& records);
-  bool was_deleted(const DatasetId& id, const DatasetRecord& record) const;
+  bool is_gone(const Cluster& cluster, const Dataset& dataset) const;
+  bool settle(Cluster& cluster, const Receipt& receipt) const;
 
-  std::map<std::pair<NodeName, std::string>, Caller> heard_;  // by name and disk
-  std::map<DatasetId, std::set<NodeName>> deleted_by_;        // until that is in the records
-  std::map<DatasetId, std::set<NodeName>> lacked_by_;         // as those callers have shown
-  std::optional<std::set<DatasetId>> with_deleters_;          // nothing until the first inventory
-  std::set<DatasetId> moved_;  // to a worker that the records do not name
-  bool has_news_ = false;
-  double next_look_ = std::numeric_limits<double>::infinity();  // even without news
+  std::set<Receipt> receipts_;  // until they cover nothing that is kept
+  // By name and disk: the workers whose inventories the table of copies has yet to take.
+  std::map<std::pair<NodeName, std::string>, Caller> callers_;
+  double next_look_ = 0;
 };
 
 }  // namespace millrace::leader

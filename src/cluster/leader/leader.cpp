@@ -279,14 +279,10 @@ Leader::State::Hearing Leader::State::hear_directly(const Report& report) {
 }
 
 void Leader::State::hear_by_relay(const Report& report) {
-  if (report.is_lease) {
-    Worker& worker = cluster.workers.at(report.worker);
-    timeline.hear_lease(worker);
-    return take_lease(cluster, worker, unflatten<Lease>(report.body));
-  }
-  auto heartbeat = unflatten<Heartbeat>(report.body);
-  timeline.hear_by_relay(heartbeat);
-  take_heartbeat(std::move(heartbeat));
+  if (report.is_lease)
+    take_lease(cluster, cluster.workers.at(report.worker), unflatten<Lease>(report.body));
+  else
+    take_heartbeat(unflatten<Heartbeat>(report.body));
 }
 
 bool Leader::on_summary(double now, const Summary& summary) {
@@ -360,6 +356,7 @@ void Leader::on_tick(double now) {
     if (job.run) watch_saves(cluster, job);
     if (job.run) place_saves(cluster, job);
   }
+  state_->timeline.give_up_archived();
   if (cluster.now >= state_->round_at) state_->run_round();
   state_->schedule_if_due();
   collect_garbage(cluster);

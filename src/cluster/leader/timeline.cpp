@@ -63,27 +63,26 @@ bool Timeline::has_passed(const Mark& mark) const {
 Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
   if (is_listening()) heard_.insert(heartbeat.info.name);
   roll_call_.hear(heartbeat);
-  archived_.note_call(cluster_, heartbeat);
+  const Standing standing = take_testimony(heartbeat);
+  archived_.hear(cluster_, heartbeat, standing == Standing::current && !is_behind());
+  return standing;
+}
+
+Timeline::Standing Timeline::take_testimony(const Heartbeat& heartbeat) {
   if (!heartbeat.testimony) return Standing::current;
   const Mark& mark = heartbeat.testimony->mark;
   if (mark.era < cluster_.era) {
     expect_back(cluster_, heartbeat.info);
-    archived_.hear(cluster_, heartbeat);
-    if (!is_behind()) archived_.give_up(cluster_);
     return Standing::abandoned;
   }
   if (mark.era == cluster_.era && heartbeat.term <= cluster_.term && has_passed(mark)) {
-    if (is_behind())
-      expect_back(cluster_, heartbeat.info);
-    else
-      archived_.give_up(cluster_);
+    if (is_behind()) expect_back(cluster_, heartbeat.info);
     return Standing::current;
   }
 
   if (ahead_.insert(heartbeat.info.name).second && ahead_.size() == 1 && !is_damaged_)
     cluster_.notes.push_back(complaint());
   expect_back(cluster_, heartbeat.info);
-  archived_.hear(cluster_, heartbeat);
   latest_era_ = std::max(latest_era_, mark.era);
   latest_job_ = std::max(latest_job_, mark.next_job);
   const auto note = [&](const auto& id) {
@@ -151,7 +150,7 @@ bool Timeline::accept_loss() {
     }
   }
   skip_job_ids();
-  archived_.give_up(cluster_);
+  give_up_archived();
   return true;
 }
 

@@ -29,9 +29,8 @@ class Timeline {
   const Mark& mark() const { return durable_; }
 
   Standing hear(const Heartbeat& heartbeat);
-  // A worker has a relay only once it has been found current.
-  void hear_by_relay(const Heartbeat& heartbeat) { archived_.note_call(cluster_, heartbeat); }
-  void hear_lease(const Worker& worker) { archived_.note_presence(cluster_, worker.info()); }
+  // Not while it is behind.
+  void give_up_archived() { archived_.give_up(cluster_); }
   // A new leader first listens for the workers. Until then, and while it is behind any of them, it
   // must not answer, order or commit.
   bool is_listening() const;
@@ -54,6 +53,7 @@ class Timeline {
   std::optional<Errands> recall(std::span<const DatasetId> inventory) const;
 
  private:
+  Standing take_testimony(const Heartbeat& heartbeat);
   bool has_passed(const Mark& mark) const;
   void skip_job_ids();
 

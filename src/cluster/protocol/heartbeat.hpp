@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/protocol/attempt.hpp"
+#include "cluster/protocol/receipts.hpp"
 #include "cluster/protocol/testimony.hpp"
 #include "saving/keeper.hpp"
 
@@ -90,6 +91,7 @@ struct Heartbeat {
   std::vector<Listing> listings;  // of those in the last Orders, once they are ready
   std::vector<LostCopy> losses;   // until Orders::settled_losses names them
   Index era = 0;                  // of clients' rights; the latest that it has been told
+  Receipts receipts;              // only in a search
 };
 
 struct Duty {
@@ -113,6 +115,7 @@ struct Errands {
   bool tries_disk = false;            // a copy has failed on it, or is late
   bool is_released = false;  // it is ephemeral and has been told to end, and nothing needs it now
   bool hurries = false;      // its repairs rescue copies, so they make no way for the steps
+  Receipts receipts;         // for those of the dead that were archived
 };
 
 // As a worker derives them, when a heartbeat is answered and when they change. It ignores an era,

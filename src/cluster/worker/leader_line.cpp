@@ -80,7 +80,10 @@ void LeaderLine::send(Heartbeat heartbeat) {
   if (leader_ != nullptr && leader_->silence(now) > kSearchAfterPeriods * period()) lose_leader();
   searches_ = leader_ == nullptr ? searches_ + 1 : 0;
   heartbeat.testimony = witness_.testimony();
-  if (leader_ != nullptr) heartbeat.testimony->ages.clear();
+  if (leader_ == nullptr)
+    heartbeat.receipts = witness_.receipts();
+  else
+    heartbeat.testimony->ages.clear();
   for (Coordinator& coordinator : coordinators_)
     if (!coordinator.link && now >= coordinator.standby_at) connect(coordinator);
   if (node_.parent())

@@ -17,16 +17,39 @@ constexpr std::size_t kFileBytes = 512;
 // An empty file that outlasts the note.
 Path trace_of(Path file) { return file.replace_extension("written"); }
 
-Testimony read_testimony(const Path& file, std::uint64_t cluster) {
-  const std::string text = std::filesystem::exists(file) ? read_file(file) : "";
-  // Earlier releases left no trace, and one that was killed in its first write left an empty note.
-  if (text.empty()) return {.is_lost = std::filesystem::exists(trace_of(file))};
+Path receipts_beside(Path file) { return file.replace_filename("receipts.json"); }
+
+std::string text_of(const Path& file) {
+  return std::filesystem::exists(file) ? read_file(file) : "";
+}
+
+std::string with_checksum(const char* name, const Json& contents, std::uint64_t cluster) {
+  return Json{{"format", kFormat}, {name, contents}, {"sum", checksum(encode(contents), cluster)}}
+      .dump();
+}
+
+// Nothing if the file's text is damaged, or another cluster's.
+std::optional<Json> checked(const char* name, const Path& file, const std::string& text,
+                            std::uint64_t cluster) {
   Json stored = Json::parse(text, nullptr, false);
-  if (!stored.is_object() || stored["sum"] != checksum(encode(stored["testimony"]), cluster))
-    return {.is_lost = true};
+  if (!stored.is_object() || stored["sum"] != checksum(encode(stored[name]), cluster))
+    return std::nullopt;
   if (stored["format"] > kFormat)
     fail<BadInput>("{} was written by a newer millrace", file.string());
-  return stored["testimony"];
+  return std::optional<Json>(std::in_place, std::move(stored[name]));
+}
+
+Testimony read_testimony(const Path& file, std::uint64_t cluster) {
+  const std::string text = text_of(file);
+  // Earlier releases left no trace, and one that was killed in its first write left an empty note.
+  if (text.empty()) return {.is_lost = std::filesystem::exists(trace_of(file))};
+  const std::optional<Json> stored = checked("testimony", file, text, cluster);
+  return stored ? stored->get<Testimony>() : Testimony{.is_lost = true};
+}
+
+Receipts read_receipts(const Path& file, std::uint64_t cluster) {
+  const std::optional<Json> stored = checked("receipts", file, text_of(file), cluster);
+  return stored ? stored->get<Receipts>() : Receipts();
 }
 
 }  // namespace
@@ -36,6 +59,7 @@ Witness::Witness(Path file, const ClusterKey& key)
       cluster_(key.ring().cluster),
       latest_(read_testimony(file_, cluster_)),
       stored_(latest_),
+      receipts_(read_receipts(receipts_beside(file_), cluster_)),
       writer_(std::bind_front(&Witness::keep_writing, this)) {}
 
 void Witness::note(const Mark& mark, const DiskAges& ages) {
@@ -59,6 +83,12 @@ void Witness::when_durable(std::function<void()> act) {
   changed_.notify_one();
 }
 
+void Witness::keep(const Receipts& receipts) {
+  bool is_news = false;
+  for (const Receipt& receipt : receipts) is_news |= add_receipt(receipts_, receipt);
+  if (is_news) when_durable([this, all = receipts_] { write(all); });
+}
+
 void Witness::keep_writing(const std::stop_token& stop) {
   const auto is_awaited = [&] { return !waiting_.empty() || is_urgent(); };
   std::unique_lock lock(mutex_);
@@ -77,10 +107,7 @@ void Witness::keep_writing(const std::stop_token& stop) {
 
 // A failure holds nothing up, for a full disk is cured only by the deletions that wait here.
 void Witness::write(const Testimony& testimony) const {
-  std::string text = Json{{"format", kFormat},
-                          {"testimony", testimony},
-                          {"sum", checksum(encode(testimony), cluster_)}}
-                         .dump();
+  std::string text = with_checksum("testimony", testimony, cluster_);
   text.resize(round_up(std::ssize(text), kFileBytes), ' ');
   try {
     const bool is_new =
@@ -91,6 +118,16 @@ void Witness::write(const Testimony& testimony) const {
     if (!is_new) return;
     sync_folder(file_.parent_path());
     write_file_durably(trace_of(file_), {});
+  } catch (const std::system_error& error) {
+    spdlog::warn("{}", error.what());
+  }
+}
+
+// A receipt that is lost costs no data: restored records then wait for what it covered.
+void Witness::write(const Receipts& receipts) const {
+  try {
+    write_file_durably(receipts_beside(file_),
+                       bytes_of(with_checksum("receipts", receipts, cluster_)));
   } catch (const std::system_error& error) {
     spdlog::warn("{}", error.what());
   }

@@ -1,4 +1,4 @@
-// Keeps a worker's testimony on its disk.
+// Keeps a worker's testimony and receipts on its disk.
 #pragma once
 
 #include <condition_variable>
@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/file.hpp"
+#include "cluster/protocol/receipts.hpp"
 #include "cluster/protocol/testimony.hpp"
 #include "messages/address.hpp"
 #include "messages/cluster_key.hpp"
@@ -27,10 +28,15 @@ class Witness {
   // deleted a save remembers why, even after a power cut.
   void when_durable(std::function<void()> act);
 
+  const Receipts& receipts() const { return receipts_; }
+  // They are written after the acts that are waiting, which may make the room for them.
+  void keep(const Receipts& receipts);
+
  private:
   bool is_urgent() const;
   void keep_writing(const std::stop_token& stop);
   void write(const Testimony& testimony) const;
+  void write(const Receipts& receipts) const;
 
   Path file_;
   std::uint64_t cluster_;
@@ -38,6 +44,7 @@ class Witness {
   std::condition_variable_any changed_;
   Testimony latest_;
   Testimony stored_;
+  Receipts receipts_;
   std::vector<std::function<void()>> waiting_;
   std::jthread writer_;
 };

@@ -143,6 +143,7 @@ class Worker {
         for (const DatasetId& dataset : dead) keeper_.remove(dataset);
         inbox_.post([this] { has_news_ = true; });
       });
+    witness_.keep(orders.receipts);
     follow(orders.term, orders.repairs);
     keeper_.list(orders.to_list);
     keeper_.settle_losses(orders.settled_losses);

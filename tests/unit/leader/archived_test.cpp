@@ -171,13 +171,30 @@ TEST_F(ArchivedSinceTwoRestores, IsNotWhatAWorkerHasBroughtBack) {
   EXPECT_EQ(snapshots(), Json({10, 20}));
 }
 
-TEST_F(ArchivedSinceTwoRestores, IsGivenUpOnceAllThatLackItAreCalling) {
+TEST_F(ArchivedSinceTwoRestores, IsNotWhatHasMerelyVanishedFromEveryDisk) {
   erase_the_first(world.machine(3));
   world.machines.start(world.machine(3));
   world.run_for(10);
   for (Index i = 0; i < 3; ++i) world.machines.start(world.machine(i));
   world.run_for(10);
+  EXPECT_EQ(snapshots(), Json({10, 20}));
+}
+
+TEST_F(ArchivedSince, IsGivenUpThoughAHolderHasLostItsDisk) {
+  archive_the_first();
+  world.machines.wipe(world.machine(0));
+  world.machines.start(world.machine(0));
+  restore();
   EXPECT_EQ(snapshots(), Json({20}));
+}
+
+TEST_F(ArchivedSince, IsNotWhatHasVanishedBeforeALaterOneThatWas) {
+  world.ask("forget", job, {{"step", 20}});
+  world.run_for(100);
+  world.replace_leader(1);
+  for (Index i = 0; i < 4; ++i) erase_the_first(world.machine(i));
+  restore();
+  EXPECT_EQ(snapshots(), Json({10}));
 }
 
 TEST_F(ArchivedSince, IsNotWhatWentWithADisk) {
@@ -198,6 +215,19 @@ TEST_F(ArchivedSince, IsNotWhatHasMovedToAnotherWorker) {
   world.run_for(100);
   world.replace_leader(1);
   for (Index i = 0; i < 4; ++i) erase_the_first(world.machine(i));
+  restore();
+  EXPECT_EQ(snapshots(), Json({10, 20}));
+}
+
+TEST_F(ArchivedSince, IsNotWhatHasMovedToWorkersThatAreOff) {
+  for (Index i = 0; i < 4; ++i) world.machines.add("");
+  for (Index i = 0; i < 4; ++i) world.ask("drain", world.machine(i).info.name);
+  world.run_for(100);
+  world.replace_leader(1);
+  for (Index i = 0; i < 4; ++i) {
+    erase_the_first(world.machine(i));
+    world.machines.stop(world.machine(4 + i));
+  }
   restore();
   EXPECT_EQ(snapshots(), Json({10, 20}));
 }

@@ -79,6 +79,7 @@ void Machines::wipe(Machine& machine) {
   stop(machine);
   machine.disk.clear();
   machine.mark = {};
+  machine.receipts.clear();
   machine.info.disk_id = std::to_string(++boots_);
 }
 

@@ -98,7 +98,8 @@ struct Machine {
   std::set<AttemptId> erred_in;  // by `errs`
   double absent_at = -1e9;       // when the leader last could not have counted on its disk
 
-  Mark mark;  // on its disk
+  Mark mark;          // on its disk
+  Receipts receipts;  // on its disk
   Index term = 0;
   Index rights_era = 0;
   double rights_until = 0;

@@ -92,6 +92,7 @@ void Machines::obey(Machine& machine, const Orders& orders) {
     if (std::erase_if(machine.disk, [&](const CopyId& copy) { return copy.dataset == id; }) > 0)
       machine.inventory_changed = true;
   }
+  for (const Receipt& receipt : orders.receipts) add_receipt(machine.receipts, receipt);
   std::erase_if(machine.repairs, [&](const auto& known) {
     return std::none_of(orders.repairs.begin(), orders.repairs.end(),
                         [&](const Repair& repair) { return repair.id == known.first; });
@@ -154,6 +155,7 @@ std::optional<Heartbeat> Machines::heartbeat(Machine& machine) {
   if (machine.hung_until <= now_) machine.disk_tried_at.reset();
   beat.is_hung = now_ - machine.disk_tried_at.value_or(now_) > kHungSeconds;
   beat.testimony = {machine.mark};
+  if (machine.searches) beat.receipts = machine.receipts;
   beat.era = machine.rights_era;
   beat.losses = machine.losses;
   beat.sound_pace = 1;

@@ -7,10 +7,13 @@ namespace {
 
 class Splits : public testing::TestWithParam<Index> {
  protected:
-  void start(Index seconds, Index workers = 8) {
+  void submit(Index workers) {
     Case settings = small_case(workers, kEndless, 8);
     settings.output.probes = {{1, 0, 1}};
     job_ = world_.submit(settings);
+  }
+  void start(Index seconds, Index workers = 8) {
+    submit(workers);
     world_.run_for(static_cast<double>(seconds));
     copy_ = world_.store;
     ASSERT_FALSE(copy_.kept.empty());
@@ -20,7 +23,7 @@ class Splits : public testing::TestWithParam<Index> {
     world_.run_until([&] { return std::ranges::none_of(copy_.kept, is_stored); }, 1000);
     world_.run_for(3);
   }
-  void restore() {
+  void go_back() {
     world_.replace_leader(1);
     for (auto& [id, copies] : world_.store.written) copy_.written[id].merge(copies);
     world_.store = copy_;
@@ -28,6 +31,9 @@ class Splits : public testing::TestWithParam<Index> {
     world_.run_until([&] { return world_.has_leader() && world_.leader().complaint(); }, 10);
     world_.run_for(5);
     world_.ask("accept-loss", "");
+  }
+  void restore() {
+    go_back();
     world_.ask("cancel", job_);
   }
   bool has_a_file_of(const Machine& machine, const std::function<bool(const CopyId&)>& kind) const {
@@ -106,24 +112,63 @@ TEST_F(Splits, LogNoAttemptThatDoesNotStart) {
     EXPECT_EQ(note.find("attempt 1 starts"), std::string::npos) << note;
 }
 
-TEST_F(Splits, AreAwaitedWhileAllThatHaveTheJoinedShardsAreOff) {
-  for (Index more = 0; more < 100; ++more) world_.machines.add();
-  start(6, 1);
-  const Manifest first = *copy_.manifest(*copy_.kept.begin());
-  const auto holders = copies_of(first.id, first.shards[0]);
-  for (const auto& [name, copy] : holders) world_.machines.all.at(name).full_until = 1e9;
-  world_.ask("pause", job_);
-  world_.run_until(job_, "paused", 300);
-  world_.ask("resume", job_);
-  join_all();
-  std::vector<Machine*> off;
-  for (auto& [name, machine] : world_.machines.all)
-    if (std::exchange(machine.full_until, 0) == 0)
-      world_.machines.stop(*off.emplace_back(&machine));
-  restore();
-  world_.run_for(60);
-  for (Machine* machine : off) world_.machines.start(*machine);
+// The workers that held the first records get no shard of any join. Only they are up at the
+// restore.
+class SplitsOfAbsentJoins : public Splits {
+ protected:
+  void SetUp() override {
+    for (Index more = 0; more < 100; ++more) world_.machines.add();
+    start(6, 1);
+    first_ = *copy_.manifest(*copy_.kept.begin());
+    world_.ask("pause", job_);
+    world_.run_until(job_, "paused", 300);
+  }
+  void join_elsewhere_and_restore() {
+    for (const auto& [name, copy] : copies_of(first_.id, first_.shards[0]))
+      world_.machines.all.at(name).full_until = 1e9;
+    world_.run_for(3);
+    world_.ask("resume", job_);
+    join_all();
+    std::vector<Machine*> off;
+    for (auto& [name, machine] : world_.machines.all)
+      if (std::exchange(machine.full_until, 0) == 0)
+        world_.machines.stop(*off.emplace_back(&machine));
+    restore();
+    world_.run_for(60);
+    for (Machine* machine : off) world_.machines.start(*machine);
+  }
+
+  Manifest first_;
+};
+
+TEST_F(SplitsOfAbsentJoins, AreAwaited) {
+  join_elsewhere_and_restore();
   expect_all_back();
+}
+
+TEST_F(SplitsOfAbsentJoins, AreAwaitedThoughARepairHasReplacedTheFirstOwner) {
+  const NodeName owner = first_.shards[0].placement.owner;
+  world_.ask("drain", owner);
+  world_.run_until(
+      [&] { return world_.store.manifest(first_.id)->shards[0].placement.owner != owner; }, 100);
+  join_elsewhere_and_restore();
+  expect_all_back();
+}
+
+TEST_F(Splits, AreAwaitedThoughALostHistoryHasArchivedTheSameSteps) {
+  submit(8);
+  copy_ = world_.store;
+  world_.run_for(200);
+  world_.ask("forget", job_, {{"records_to", world_.status(job_)["saved_step"]}});
+  world_.run_for(100);
+  go_back();
+  world_.run_for(30);
+  copy_ = world_.store;
+  ASSERT_FALSE(copy_.kept.empty());
+  join_all();
+  restore();
+  world_.run_for(100);
+  for (const DatasetId& id : copy_.kept) EXPECT_TRUE(world_.store.kept.contains(id)) << id.text();
 }
 
 TEST_F(Splits, AreNotAwaitedForWhatWasArchivedSince) {

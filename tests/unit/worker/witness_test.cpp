@@ -16,6 +16,24 @@ TEST(Witness, TheFirstOrdersOfANewClusterAreNotedThoughTheyHaveNoMark) {
   EXPECT_TRUE(eventually([] {}, [&] { return Witness(file, kKey).testimony().ages == ages; }));
 }
 
+TEST(Witness, ReceiptsOutlastItAndALaterOneReplacesThoseThatItImplies) {
+  const TemporaryFolder folder;
+  const Path file = folder.path() / "testimony.json";
+  const Receipt first{.job = "1", .through = Step(10)}, other{.job = "2", .through = Step(10)},
+      later{.job = "1", .through = Step(20)};
+  const Receipts expected{other, later};
+  Witness witness(file, kKey);
+  witness.keep({first, other, later, first});
+  EXPECT_TRUE(eventually([] {}, [&] { return Witness(file, kKey).receipts() == expected; }));
+}
+
+TEST(Witness, DamagedReceiptsProveNothing) {
+  const TemporaryFolder folder;
+  const std::string text = R"({"format":1,"receipts":[{"job":"1","through":9}],"sum":0})";
+  write_file_durably(folder.path() / "receipts.json", bytes_of(text));
+  EXPECT_TRUE(Witness(folder.path() / "testimony.json", kKey).receipts().empty());
+}
+
 TEST(Witness, ANoteThatIsDamagedOrDeletedIsKnownToHaveBeenThere) {
   const TemporaryFolder folder, earlier;
   const Path file = folder.path() / "testimony.json", old = earlier.path() / "testimony.json";

@@ -323,6 +323,15 @@ std::vector<DatasetId> dead_on(const Cluster& cluster, const Worker& worker) {
   return dead;
 }
 
+Receipts receipts_for(const Cluster& cluster, std::span<const DatasetId> ids) {
+  Receipts receipts;
+  for (const DatasetId& id : ids)
+    if (const Job* const job = find(cluster.jobs, id.job); job != nullptr && job->durable)
+      for (const Receipt& receipt : job->durable->progress.receipts)
+        if (receipt.covers(id)) add_receipt(receipts, receipt);
+  return receipts;
+}
+
 void put_shard(Cluster& cluster, Dataset& dataset, const ShardRecord& shard) {
   std::vector<ShardRecord>& shards = dataset.next.manifest.shards;
   if (dataset.repairs.contains(shard.rank)) cancel_repair(cluster, dataset, shard.rank);

@@ -54,6 +54,8 @@ void collect_garbage(Cluster& cluster);
 // read. That rests only on durable records, so even a deposed leader is right. Also those that have
 // been set aside, once their copies there are durably given up.
 std::vector<DatasetId> dead_on(const Cluster& cluster, const Worker& worker);
+// The durable receipts that cover any of those.
+Receipts receipts_for(const Cluster& cluster, std::span<const DatasetId> ids);
 
 // Null if that one has yet to be uploaded.
 template <class SomeManifest>

@@ -31,7 +31,6 @@ std::set<NodeName> keepers_of(const Cluster& cluster, const Dataset& joined) {
   std::set<NodeName> keepers;
   for (const NodeName& name : nodes_of(shard.placement))
     if (std::ssize(keepers) <= depth_of(shard.placement) && can_keep(name)) keepers.insert(name);
-  std::ranges::copy_if(joined.next.witnesses, std::inserter(keepers, keepers.end()), can_keep);
   return keepers;
 }
 
@@ -82,11 +81,6 @@ void drop_stale_calls(Cluster& cluster) {
 }
 
 }  // namespace
-
-NodeName witness_of(const DatasetRecord& records) {
-  const std::vector<ShardRecord>& shards = records.manifest.shards;
-  return shards.empty() ? NodeName() : NodeName(shards.front().placement.owner);
-}
 
 bool spread_manifest(Cluster& cluster, const Dataset& joined) {
   Bytes packed;

@@ -6,10 +6,6 @@
 
 namespace millrace::leader {
 
-// The worker that is given the manifest of every join that begins with these records. The name is
-// empty if there is none.
-NodeName witness_of(const DatasetRecord& records);
-
 // Sends it to those of its keepers that may lack it. Returns whether there were any.
 bool spread_manifest(Cluster& cluster, const Dataset& joined);
 bool is_manifest_spread(const Cluster& cluster, const Dataset& joined);

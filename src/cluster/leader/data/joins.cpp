@@ -117,10 +117,7 @@ void begin_join(Cluster& cluster, Job& job) {
   manifest.header.scalars["records"] = index.encoded();
   manifest.shards.resize(join.plan.size());
   join.record.release = cluster.datasets.at(parts.back()->id).next.release;
-  const DatasetRecord& first = cluster.datasets.at(parts.front()->id).next;
-  join.record.first_part = first_part_of(first);
-  join.record.witnesses = first.witnesses;
-  join.record.witnesses.insert(witness_of(first));
+  join.record.first_part = first_part_of(cluster.datasets.at(parts.front()->id).next);
   for (Index number = 0; number < join.plan.size(); ++number) join.to_begin.push_back(number);
   cluster.joins.emplace(job.id, std::move(join));
 }

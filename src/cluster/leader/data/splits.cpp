@@ -36,6 +36,16 @@ RowsByArray rows_before(const Cluster& cluster, const Dataset& part, const Datas
   return rows;
 }
 
+// The datasets that the leader knows, and that span the part's steps.
+std::vector<const Dataset*> joins_with(const Cluster& cluster, const Dataset& part) {
+  std::vector<const Dataset*> found;
+  for (auto entry = cluster.datasets.lower_bound(DatasetId{part.id().job});
+       entry != cluster.datasets.end() && entry->first.job == part.id().job; ++entry)
+    if (!entry->second.deleted && may_hold(cluster, entry->first, part))
+      found.push_back(&entry->second);
+  return found;
+}
+
 void begin_try(Cluster& cluster, Split& split, const Dataset& part) {
   std::vector<const Dataset*> sources = joins_with(cluster, part);
   for (const Dataset* joined : sources)
@@ -79,7 +89,6 @@ void drive(Cluster& cluster, const Job& job, Split& split, Dataset& part) {
 void tend_part(Cluster& cluster, const Job& job, Dataset& part) {
   if (is_found(cluster, part)) {
     part.next.era = cluster.era;
-    part.next.deleters.clear();
     return cluster.touch(part.id());
   }
   Split& split = cluster.splits.try_emplace(part.id(), Split{cluster.now}).first->second;
@@ -103,15 +112,6 @@ void look_for_joins(Cluster& cluster) {
 }
 
 }  // namespace
-
-std::vector<const Dataset*> joins_with(const Cluster& cluster, const Dataset& part) {
-  std::vector<const Dataset*> found;
-  for (auto entry = cluster.datasets.lower_bound(DatasetId{part.id().job});
-       entry != cluster.datasets.end() && entry->first.job == part.id().job; ++entry)
-    if (!entry->second.deleted && may_hold(cluster, entry->first, part))
-      found.push_back(&entry->second);
-  return found;
-}
 
 void note_splitting(Cluster& cluster, const JobId& job) {
   cluster.jobs.at(job).splitting_until = cluster.now + kSplittingSeconds;

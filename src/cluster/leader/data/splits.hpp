@@ -7,9 +7,6 @@
 
 namespace millrace::leader {
 
-// The datasets that the leader knows, and that span the part's steps.
-std::vector<const Dataset*> joins_with(const Cluster& cluster, const Dataset& part);
-
 // For the next few seconds, clients do better to wait than to read the job's records.
 void note_splitting(Cluster& cluster, const JobId& job);
 

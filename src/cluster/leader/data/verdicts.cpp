@@ -132,7 +132,6 @@ class Outcome {
       worker->unanswered.clear();
       worker->silent_until = kLongAgo;
     }
-    if (sound_.contains(node)) dataset_.next.deleters.erase(node);
     if (questioned_.contains(node)) return;
     if (is_named(node) && (sound_.contains(node) || is_damaged(node)))
       copies_.mark_checked(shard_.rank, node, sound_.contains(node));

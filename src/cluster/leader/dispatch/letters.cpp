@@ -50,6 +50,7 @@ Letter bare_letter(const Cluster& cluster, const Worker& worker) {
   Letter letter{.may_leave = may_leave(cluster, worker)};
   Errands& errands = letter.errands;
   errands.dead = dead_on(cluster, worker);
+  errands.receipts = receipts_for(cluster, errands.dead);
   errands.keeps_solver = is_about_to_restart(cluster, worker);
   errands.is_released = worker.is_doomed() && !is_in_use(cluster, worker);
   errands.hurries = has_copies_to_rescue(cluster, worker);

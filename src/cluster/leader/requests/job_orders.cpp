@@ -92,6 +92,17 @@ void remember_probes(Cluster& cluster, Job& job, const Request& request) {
   cluster.touch(job.id);
 }
 
+// It reaches back to the last dataset of that kind that stays, and so replaces earlier receipts.
+void give_receipt(Cluster& cluster, Job& job, DatasetKind kind, Step through) {
+  Receipt receipt{.job = job.id, .kind = kind, .through = through, .era = cluster.era};
+  for (const Dataset* dataset : output_of(cluster, job))
+    if (dataset->next.kept && receipt.covers(dataset->id())) receipt.after = dataset->id().step;
+  for (const auto& [id, is_given_up] : cluster.lost_datasets)
+    if (!is_given_up && receipt.covers(id)) receipt.after = id.step;
+  if (receipt.after < through && add_receipt(job.progress().receipts, receipt))
+    cluster.touch(job.id);
+}
+
 // Lets a snapshot go, or the planes and probes up to a step, once they have been archived.
 void forget_data(Cluster& cluster, Job& job, const Request& request) {
   const auto step = field<Index>(request.body, "step");
@@ -105,8 +116,13 @@ void forget_data(Cluster& cluster, Job& job, const Request& request) {
   };
   give_up_lost(cluster, job.id, is_meant);
   // With joined records that are only about to be kept, and with their parts.
-  for (const Dataset* kept : output_of(cluster, job))
-    if (kept->durable && is_meant(kept->id())) stop_keeping(cluster, kept->id());
+  Step latest;
+  for (const Dataset* kept : output_of(cluster, job)) {
+    if (!kept->durable || !is_meant(kept->id())) continue;
+    stop_keeping(cluster, kept->id());
+    latest = std::max(latest, kept->id().step);
+  }
+  give_receipt(cluster, job, kind, latest);
 }
 
 void remember_planes(JobSpec& spec, const Case& before) {

@@ -39,9 +39,9 @@ MILLRACE_JSON(SavePoint, save, row, protection)
 MILLRACE_JSON(Progress, kept, inquiry, saved_protection, orders, fallbacks, failed_rebuilds,
               unannounced, transfers, life, ticket, cause, attempt, verified, abandoned, save,
               saved_row, saved_date, save_seconds, save_timings, seconds_per_step, started,
-              departed, may_break, breaks, met_error, pauses_repaid, shrank_at)
-MILLRACE_JSON(DatasetRecord, follows, replaces, manifest, kept, user, checked, release, deleters,
-              moved_in_era, lists_former_holders, first_part, witnesses, era)
+              departed, may_break, breaks, met_error, pauses_repaid, shrank_at, receipts)
+MILLRACE_JSON(DatasetRecord, follows, replaces, manifest, kept, user, checked, release,
+              lists_former_holders, first_part, era)
 MILLRACE_JSON(Strike, attempt, step)
 MILLRACE_JSON_ENUM(DrainCause, {DrainCause::administrator, "administrator"},
                    {DrainCause::wrong_bits, "wrong_bits"}, {DrainCause::notice, "notice"})

@@ -264,6 +264,7 @@ struct Progress {
   // One entry for each rebuild that has given other bits, or failed, since data was last lost.
   std::vector<Arithmetic> failed_rebuilds;
   KeptRecord kept;
+  Receipts receipts;
   double saved_date = 0;
   double save_seconds = 0;
   std::vector<SaveTiming> save_timings;  // of its last few saves with its present layout
@@ -318,17 +319,13 @@ struct DatasetRecord {
   // Of joined records: their parts, which count for nothing once this one is kept.
   std::vector<DatasetId> replaces;
   std::optional<Step> first_part;  // of joined records: the step of the earliest save among them
-  // Of joined records: the workers that keep its manifest for the sake of their first parts.
-  std::set<NodeName> witnesses;
   // The era, as in Mark, in which it was written. For records, the latest in which they were found.
   Index era = 0;
   Copies copies;
   bool lists_former_holders = false;  // as releases up to 0.3.0 did not
   // A steady date. Every copy that a worker lost in a restart before then is marked as bad.
   double checked = 0;
-  std::set<NodeName> deleters;  // that had let it go on the word of records that are lost
-  Index moved_in_era = 0;  // the last whose lost records had left a copy that these do not name
-  Index release = 0;       // that wrote it, as kAssignmentVersion counts them, if that is known
+  Index release = 0;  // that wrote it, as kAssignmentVersion counts them, if that is known
 };
 
 // One time that a machine gave wrong bits.
