@@ -48,10 +48,14 @@ Pack::Pack(World& world, const Json& held, Index parts) {
   for (const DatasetId& id : ids) {
     Manifest& manifest = manifests.emplace_back(*world.leader().dataset(id).value().manifest);
     if (step == Step(0)) manifest.id = {"", Attempt(1)};
-    for (ShardRecord& shard : manifest.shards)
+    Index bytes = 0;
+    for (ShardRecord& shard : manifest.shards) {
       shard.bytes = std::ssize(shard.pieces) * shard.pieces[0].box.size() * Index{sizeof(double)};
+      bytes += shard.bytes;
+    }
     datasets.push_back({{"id", manifest.id},
                         {"shards", manifest.shards.size()},
+                        {"bytes", bytes},
                         {"is_snapshot", std::ranges::count(snapshots, id) > 0}});
   }
   Json records = held["job_records"];

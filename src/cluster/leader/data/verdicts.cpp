@@ -56,9 +56,6 @@ class Outcome {
         questioned_(care_.questioned),
         sound_(result.sound.begin(), result.sound.end()),
         failed_(result.failed.begin(), result.failed.end()) {
-    // Earlier releases give one verdict for all.
-    if (result.error.empty())
-      for (const NodeName& node : nodes_of(task_.record.placement)) sound_.insert(node);
     if (!result.culprit.empty() && result.culprit != runner.name()) failed_.insert(result.culprit);
   }
 

@@ -31,11 +31,11 @@ std::vector<std::string> weigh_room(Cluster& cluster, const JobRecord& record) {
       record.attempt->layout.ranks(), ranks)};
 }
 
-// Less what an earlier try has sent. A client of an earlier release gives no sizes.
+// Less what an earlier try has sent.
 double bytes_to_unpack(const Cluster& cluster, const Request& request, const Job* earlier) {
   double bytes = 0;
   for (const Json& listed : request.body.at("datasets")) {
-    bytes += listed.value("bytes", 0.0);
+    bytes += listed.at("bytes").get<double>();
     DatasetId id = listed.at("id");
     id.job = earlier != nullptr ? earlier->id : "";
     if (const Dataset* const dataset = find(cluster.datasets, id))
@@ -45,7 +45,7 @@ double bytes_to_unpack(const Cluster& cluster, const Request& request, const Job
   return bytes;
 }
 
-// An earlier release's packs and commands give no edition, which then agrees with any.
+// An earlier release's packs give no edition, which then agrees with any.
 const Job* job_made_by(const Cluster& cluster, const std::string& user,
                        const std::string& request_id, const std::string& edition) {
   for (const auto& [id, job] : cluster.jobs) {
