@@ -211,7 +211,7 @@ TEST_P(OutputSchedules, KeepTheSafestWayToAllThatWasShownAndBringItBack) {
 
 // A save's workers stop as those of some records return, and a fallback goes as its repair ends.
 TEST(OutputSchedule, RareOnesKeepThePromises) {
-  for (const Index seed : {1000426, 6000280})
+  for (const Index seed : {102035, 1000426, 6000280})
     play_one<OutputSchedule>(seed, [](OutputSchedule& schedule) { schedule.run(); });
 }
 

@@ -290,6 +290,8 @@ std::set<NodeName> holders_of(const Cluster& cluster, const Dataset& dataset) {
   std::set<NodeName> holders;
   for (const Placement& placement : sound_placements(dataset.next))
     for (const NodeName& node : nodes_of(placement)) holders.insert(node);
+  for (const auto& [rank, where] : dataset.repairs)
+    for (const NodeName& node : nodes_of(dataset.care.at(rank).planned)) holders.insert(node);
   for (const auto& [name, worker] : cluster.workers)
     if (dataset.next.copies.is_former_holder(name) || has_listed(worker, dataset.id()))
       holders.insert(name);
