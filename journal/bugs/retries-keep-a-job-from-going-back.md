@@ -16,5 +16,5 @@ not chosen, since damaged copies may give every chunk between them.
 
 **Test.** `WeakSaves.VainTriesToReadOneDoNotPutOffGoingBack`.
 
-**Not changed.** Each vain try counts against the worker that made it. The wait is reckoned from the latest time for a step,
-which just after a start is that of the first step alone: one job waited 95 s where 39 s were due.
+**Not changed.** Each vain try counts against the worker that made it. The wait [was also too long](wait-follows-a-slow-start.md)
+just after a start: one job waited 95 s where 39 s were due.

@@ -307,6 +307,19 @@ TEST_F(WeakSaves, TheMachineOfOneIsAwaitedThoughOutputHasBeenMissedForLonger) {
   EXPECT_GE(world_.run_until([&] { return has_rebuild(); }, 60), 15);
 }
 
+TEST_F(WeakSaves, TheWaitForOneFollowsThePaceOfItsStepsAndNotThatOfASlowStartSince) {
+  save_alone();
+  world_.run_until([&] { return saved() > 400; }, 200);
+  const double due = 0.5 * 400 * status()["seconds_per_step"].get<double>();
+  pause();
+  world_.machine(0).speed = 0.25;
+  world_.ask("resume", job_);
+  world_.run_until([&] { return world_.seen[job_].step > saved() + 2; }, 30);
+  world_.crash(world_.machine(0));
+  start_others();
+  EXPECT_NEAR(world_.run_until([&] { return has_rebuild(); }, 600), due, 5);
+}
+
 TEST_F(WeakSaves, VainTriesToReadOneDoNotPutOffItsRebuild) {
   start();
   stop_others(2);

@@ -43,7 +43,7 @@ bool has_waited_enough(const Cluster& cluster, const Job& job, const Datasets& l
   const auto steps = static_cast<double>(lost.back()->id().step - plan.source.row.step);
   return waited >=
              (loss.of_last_save_since ? kLeastWaitForSaveSeconds : kLeastWaitForOutputSeconds) &&
-         (waited >= kShareAwaited * job.seconds_per_step * steps ||
+         (waited >= kShareAwaited * job.progress().seconds_per_step * steps ||
           !may_return(cluster, *lost.back()));
 }
 
