@@ -1,5 +1,6 @@
 // A large cluster's saves have the wide code, keep it, and hold nothing up for it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/leader/state/records.hpp"
 #include "cluster/leader/state/shard_table.hpp"
@@ -102,6 +103,21 @@ TEST(WideCode, ANarrowSaveIsRepairedInItsOwnCodeOnceTheClusterHasGrown) {
   EXPECT_TRUE(run.world.machines.is_whole(run.manifest()));
   for (const ShardRecord& shard : run.manifest().shards)
     EXPECT_EQ(storage_factor(shard.placement), 2.25);
+}
+
+TEST(WideCode, KnownIssueWhatWasRepairedInAShortageKeepsTheNarrowCode) {
+  WideJob run(30, 4);
+  ASSERT_EQ(run.protection()["workers"], 6);
+  run.drain({0, 20});
+  for (Index n = 0; n < 20; ++n) {
+    run.world.crash(run.world.machine(n));
+    run.world.machines.wipe(run.world.machine(n));
+    run.world.machines.start(run.world.machine(n));
+    run.world.ask("drain", run.world.machine(n).info.name, {{"undo", true}});
+  }
+  run.world.run_for(100);
+  const Index losses = run.protection()["workers"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(losses, 6), "Which is: 3");
 }
 
 TEST(ShardTable, HasTheBytesThatWereFirstStored) {

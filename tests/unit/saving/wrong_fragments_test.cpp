@@ -1,6 +1,7 @@
 // A faulty core may compute a wrong fragment, or decode a right one wrongly. Neither is ever used.
 #include <dlfcn.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <atomic>
 #include <random>
@@ -208,6 +209,16 @@ TEST_P(WrongFragmentsOfFormat, ACheckVouchesForNoneIfOneIsWrongAndItCannotTellWh
   const ProtectResult check = saved->repair(true, saved->holder(2));
   EXPECT_THAT(check.sound, IsEmpty());
   EXPECT_THAT(check.damage, IsEmpty());
+}
+
+TEST(WrongFragments, KnownIssueACheckThatCannotReadTheShardVouchesForWrongParity) {
+  Saved saved(6);
+  saved.spoil_and_seal(4, 1);
+  for (const NodeName& node :
+       {NodeName("node00"), saved.holder(0), saved.holder(1), saved.holder(2)})
+    saved.cluster.stop(node);
+  const ProtectResult check = saved.repair(true, saved.holder(3));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(check.sound, Not(Contains(saved.holder(4)))), "check.sound");
 }
 
 TEST_P(WrongFragmentsOfFormat, AFaultyCheckerCondemnsNobody) {
