@@ -142,9 +142,9 @@ bool LeaderLine::has_inventory(const Coordinator& coordinator, const Heartbeat& 
 void LeaderLine::connect(Coordinator& coordinator) {
   coordinator.link = network_.connect(coordinator.address, kConnectTimeout, Seconds(kQueueSeconds));
   coordinator.has_said_hello = false;
-  const auto if_current = [this, &coordinator,
+  const auto if_current = [&inbox = inbox_, &coordinator,
                            link = std::weak_ptr(coordinator.link)](std::function<void()> work) {
-    inbox_.post([&coordinator, link, work = std::move(work)] {
+    inbox.post([&coordinator, link, work = std::move(work)] {
       if (coordinator.link && coordinator.link == link.lock()) work();
     });
   };

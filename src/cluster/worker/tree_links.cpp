@@ -15,8 +15,8 @@ constexpr Seconds kConnectTimeout{8};
 void TreeLinks::accept(const std::shared_ptr<Link>& link) {
   // The inbox outlives the network, and so may own no link.
   const std::weak_ptr<Link> known = link;
-  const auto on_frame = [this, link, known](const Bytes& frame) {
-    inbox_.post([this, known, summary = unflatten<Summary>(frame)]() mutable {
+  const auto on_frame = [this, &inbox = inbox_, link, known](const Bytes& frame) {
+    inbox.post([this, known, summary = unflatten<Summary>(frame)]() mutable {
       const std::shared_ptr<Link> open = known.lock();
       if (!open) return;
       if (down_.insert_or_assign(summary.sender, open).second)
@@ -24,8 +24,8 @@ void TreeLinks::accept(const std::shared_ptr<Link>& link) {
       node_.relay().on_summary(monotonic_seconds(), std::move(summary));
     });
   };
-  const auto on_close = [this, known](const std::string& /*why*/) {
-    inbox_.post([this, known] {
+  const auto on_close = [this, &inbox = inbox_, known](const std::string& /*why*/) {
+    inbox.post([this, known] {
       std::erase_if(down_, [&, closed = known.lock()](const auto& entry) {
         if (entry.second != closed) return false;
         spdlog::info("no longer relaying for {}", entry.first);
@@ -43,8 +43,9 @@ void TreeLinks::accept(const std::shared_ptr<Link>& link) {
 
 void TreeLinks::call(const Address& relay) {
   const std::shared_ptr<Link>& link = up_[relay] = network_.connect(relay, kConnectTimeout);
-  const auto if_current = [this, relay, known = std::weak_ptr(link)](std::function<void()> work) {
-    inbox_.post([this, relay, known, work = std::move(work)] {
+  const auto if_current = [this, &inbox = inbox_, relay,
+                           known = std::weak_ptr(link)](std::function<void()> work) {
+    inbox.post([this, relay, known, work = std::move(work)] {
       if (up_.contains(relay) && up_.at(relay) == known.lock()) work();
     });
   };
