@@ -86,8 +86,10 @@ void init(const ClusterOptions& options) {
         coordinator_at(name, options.rack_names.empty() ? name : options.rack_names[index], first));
   }
   coordinator::init_cluster({options.folder}, settings);
-  fmt::print("Made the cluster folder {}. Copy it to each machine, and start:\n",
-             options.folder.string());
+  fmt::print(
+      "Made the cluster folder {}. Copy it to each coordinator, copy only cluster.json and "
+      "node.key to each worker, and start:\n",
+      options.folder.string());
   for (const CoordinatorSettings& coordinator : settings.coordinators)
     fmt::print("  on {}: millrace coordinator --cluster DIR --data DATA --name {}\n",
                coordinator.api.host, coordinator.name);
