@@ -17,6 +17,11 @@ def pytest_configure():
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
+def pytest_collection_modifyitems(items):
+    """Neighbouring tests go to one process, and the fault campaigns in a row would end last."""
+    items.sort(key=lambda item: item.name != "test_the_promises_hold[study]")
+
+
 @pytest.fixture(scope="session", autouse=True)
 def sanitizer_reports(tmp_path_factory):
     """A cluster outlives a node that a sanitizer stops, so every process reports to this folder."""
