@@ -47,6 +47,8 @@ void LeaderLine::tend() {
   if (node_.take_lost_inventory())
     for (Coordinator& coordinator : coordinators_) coordinator.inventory.reset();
   if (node_.take_doubt()) lose_leader();
+  // The leader does not answer a heartbeat that a relayed one has overtaken.
+  if (leader_ != nullptr && node_.parent()) leader_->unanswered_since.reset();
   if (leader_ != nullptr && now >= node_.reports_due()) {
     const Summary summary = node_.pass_up(now);
     node_.parent() ? links_.send(summary) : leader_->link->send(flatten(summary));
@@ -68,7 +70,7 @@ double LeaderLine::delay(bool has_news) const {
   } else if (node_.needs_heartbeat() || (has_news && !leader_->unanswered_since)) {
     gap = kLeastGapSeconds;
   }
-  return sent_at_ + gap - monotonic_seconds();
+  return std::max(sent_at_ + gap, node_.beats_no_sooner()) - monotonic_seconds();
 }
 
 void LeaderLine::lose_leader() {
@@ -192,6 +194,7 @@ void LeaderLine::on_reply(Coordinator& coordinator, CoordinatorReply reply) {
   coordinator.unanswered_since.reset();
   coordinator.answered_at = monotonic_seconds();
   backlog_ = reply.backlog;
+  node_.expect_delay(backlog_);
   const std::pair obeyed(witness_.testimony().mark.era, term_);
   const Common* const common = reply.bulletin ? &reply.bulletin->common : nullptr;
   // Only a leader keeps an inventory, and only from a worker that is in its era.

@@ -18,6 +18,8 @@ class Relay {
   void forget(const NodeName& child) { children_.erase(child); }
   // Its own session has ended, and with it those of all below.
   void restart();
+  // Of the leader, as it tells those who wait.
+  void set_backlog(double seconds) { common_.backlog = seconds; }
 
   // When the reports that are waiting should go up. Infinite if there are none.
   double reports_due() const { return due_; }

@@ -10,6 +10,7 @@ namespace {
 // Doubled each time that the same relay fails again soon.
 constexpr double kLeastShunSeconds = 10;
 constexpr double kLongestShunSeconds = 40;
+constexpr double kGreetingSeconds = 0.5;
 constexpr std::size_t kMostUnanswered = 64;
 
 std::pair<Index, Index> leader_of(const Common& common) { return {common.mark.era, common.term}; }
@@ -20,8 +21,9 @@ TreeNode::TreeNode(const WorkerInfo& info, SheetShelf& shelf)
     : name_(info.name), process_(process_of(info)), own_(info.mesh, shelf) {}
 
 void TreeNode::restart(std::optional<Address> parent) {
-  // A link to a coordinator loses nothing while it is open.
-  if (parent_ && std::ranges::any_of(unanswered_, &Sent::has_inventory)) has_lost_inventory_ = true;
+  // A link to a coordinator loses nothing while it is open, unless a relayed report overtakes it.
+  if ((parent_ || parent) && std::ranges::any_of(unanswered_, &Sent::has_inventory))
+    has_lost_inventory_ = true;
   if (!std::exchange(unanswered_, {}).empty()) known_state_.reset();
   parent_ = std::move(parent);
   ++session_;
@@ -63,6 +65,11 @@ void TreeNode::begin_search() {
   restart(std::nullopt);
 }
 
+void TreeNode::expect_delay(double backlog) {
+  common_.backlog = std::max(common_.backlog, backlog);
+  relay_.set_backlog(common_.backlog);
+}
+
 void TreeNode::tend(double now) {
   if (parent_) {
     const double longest = kSearchAfterPeriods * common_.heartbeat_seconds +
@@ -75,9 +82,10 @@ void TreeNode::tend(double now) {
   if (bulletins_ == 0) return;
   const std::optional<Address>& named = own_.letter().relay;
   const bool wants_leader = !named || (named == shunned_ && now < shunned_until_);
+  if (!next_relay_) greeting_due_ = now + kGreetingSeconds;
   approach(wants_leader || named == parent_ ? std::nullopt : named);
-  // It moves only with nothing on its way, which a report by the new path could overtake.
-  if (!unanswered_.empty() || !(wants_leader ? parent_.has_value() : is_greeted_)) return;
+  // It does not wait for the leader's answers: one that all call directly may always owe it one.
+  if (!may_beat() || !(wants_leader ? parent_.has_value() : is_greeted_)) return;
   restart(next_relay_);
   approach(std::nullopt);
 }
@@ -139,7 +147,7 @@ std::optional<Orders> TreeNode::on_bulletin(double now, Bulletin bulletin) {
   if (bulletin.session != session_) return std::nullopt;
   if (bulletin.kind == BulletinKind::wait) {
     if (silent_since_) silent_since_ = now;
-    common_.backlog = bulletin.common.backlog;
+    expect_delay(bulletin.common.backlog);
   } else if (bulletin.kind == BulletinKind::orders && parent_ && must_call_leader(bulletin)) {
     doubts_leader_ = leader_of(bulletin.common) > leader_of(common_);
     leave_relay(now);

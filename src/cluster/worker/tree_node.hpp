@@ -29,6 +29,11 @@ class TreeNode {
   bool needs_heartbeat() const { return !has_begun_; }
   // A relay is given one at a time.
   bool may_beat() const { return !parent_ || unanswered_.empty(); }
+  // A heartbeat waits briefly for the first relay's greeting. Otherwise a new leader's orders would
+  // bring it a second one from every worker.
+  double beats_no_sooner() const {
+    return has_begun_ && next_relay_ && !parent_ ? greeting_due_ : 0;
+  }
   // True once after a heartbeat with an inventory may have been lost.
   bool take_lost_inventory() { return std::exchange(has_lost_inventory_, false); }
   // True once after it has left a relay for want of the leader itself.
@@ -48,6 +53,9 @@ class TreeNode {
   void on_greeting(const Address& relay) { is_greeted_ = is_greeted_ || relay == next_relay_; }
   void on_link_closed(double now, const Address& relay);
   void begin_search();
+  // Word of the leader's backlog, which it passes down. The longest holds until its next orders,
+  // since its reports may have waited through that one.
+  void expect_delay(double backlog);
 
  private:
   struct Sent {
@@ -89,6 +97,7 @@ class TreeNode {
   bool doubts_leader_ = false;
   std::optional<Address> next_relay_;
   bool is_greeted_ = false;         // by `next_relay_`
+  double greeting_due_ = 0;         // valid while there is a `next_relay_`
   std::optional<Address> shunned_;  // the last relay that failed it
   double shunned_until_ = 0;
   double shunned_seconds_ = 0;

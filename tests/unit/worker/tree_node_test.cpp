@@ -1,0 +1,67 @@
+// The tree must form while the leader is overrun, for nothing else relieves it.
+#include "cluster/worker/tree_node.hpp"
+
+#include <gtest/gtest.h>
+
+#include "cluster/protocol/flat.hpp"
+
+namespace millrace {
+namespace {
+
+// At 6 s the leader answers the first of two heartbeats, and names a relay.
+struct OverrunLeader : testing::Test {
+  OverrunLeader() {
+    const Summary first = node.beat(0, heartbeat, true);
+    node.beat(4, heartbeat, true);
+    Feed feed;
+    feed.hear(6, first);
+    feed.acknowledge(first.number);
+    feed.deliver(6, {first.sender, first.process, {}, flatten(Letter{.relay = relay})});
+    node.on_bulletin(6, feed.next(6, {.term = 1}, {}).value());
+    node.tend(6);
+  }
+
+  void move() {
+    node.on_greeting(relay);
+    node.tend(6);
+  }
+
+  Heartbeat heartbeat{.info = {.name = "worker"}, .inventory = std::vector<DatasetId>()};
+  Address relay{"relay", 1};
+  SheetShelf shelf;
+  TreeNode node{heartbeat.info, shelf};
+};
+
+TEST_F(OverrunLeader, AWorkerMovesToItsRelayThoughItIsOwedAnAnswer) {
+  EXPECT_FALSE(node.parent());
+  move();
+  EXPECT_EQ(node.parent(), relay);
+  // The leader ignores the second heartbeat, if the next passes it.
+  EXPECT_TRUE(node.take_lost_inventory());
+}
+
+TEST_F(OverrunLeader, NewsWaitsForTheRelayButNotForLong) {
+  EXPECT_GT(node.beats_no_sooner(), 6);
+  node.tend(7);
+  EXPECT_LT(node.beats_no_sooner(), 7);
+  move();
+  EXPECT_LT(node.beats_no_sooner(), 6);
+}
+
+TEST_F(OverrunLeader, ThoseBelowWaitAsLongAsTheBacklogThatTheirRelayHasHeardOfExplains) {
+  TreeNode above({.name = "above"}, shelf);
+  move();
+  above.relay().on_summary(6, node.beat(6, heartbeat, true));
+  double now = 6;
+  while (node.parent() && ++now < 100) {
+    above.expect_delay(now <= 20 ? now : 0);
+    for (auto& [name, bulletin] : above.relay().take_bulletins(now))
+      node.on_bulletin(now, std::move(bulletin));
+    node.tend(now);
+  }
+  EXPECT_NEAR(now, 6 + 2 * 20, 5);
+  EXPECT_TRUE(node.take_doubt());
+}
+
+}  // namespace
+}  // namespace millrace
