@@ -222,10 +222,10 @@ the one that saves the most time for its price.
 A move is made once the time that it would have saved is more than
 
 ```text
-the pause + the price + 6 s + 4 x the job's debt,
+the pause + the price + 6 s + 4 x the job's debt x max(1 - 2 x the share of a step that it saves, 0),
 ```
 
-provided that it would still have saved time in the last 8 s. The 6 s keep one brief freeze from causing a move. The
+provided that three minutes like the last 8 s would pay for that with the whole debt. The 6 s keep one brief freeze from causing a move. The
 *debt* keeps a job from moving too often. It is the sum of the pauses of earlier moves, and is paid off at 1.5% of the
 time that passes. So a job's pauses never exceed 1.5% of its time by more than 45 s and one pause.
 

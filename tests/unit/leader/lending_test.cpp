@@ -196,6 +196,21 @@ TEST_P(Lending, TheReserveIsNotRefilledWithASlowMachine) {
   EXPECT_FALSE(spares().contains(slow.info.name));
 }
 
+TEST_P(Lending, NoBorrowerStopsForASlowMemberThatTheReserveCouldReplace) {
+  lend_to(kSpares - 1);
+  const auto has_noted = [&](std::string_view text) {
+    return std::ranges::any_of(world_.notes, [&](const std::string& note) {
+      return note.find(text) != std::string::npos;
+    });
+  };
+  member(3).speed = 0.5;
+  world_.run_until([&] { return has_noted("holds the job back"); }, 60);
+  member(3).speed = 1;
+  world_.run_for(60);
+  ASSERT_EQ(world_.status(job_)["takeovers"].size(), 0);
+  EXPECT_FALSE(has_noted("making way"));
+}
+
 // It would be stopped at once, to refill the reserve.
 TEST_P(Lending, ABorrowerDoesNotTakeTheReserveForItsOwnSpeed) {
   start_large_job();

@@ -61,6 +61,15 @@ TEST_F(Rule, WhatIsOwedRaisesThePriceUntilNoSavingCanPayIt) {
   EXPECT_FALSE(is_due());
 }
 
+TEST_F(Rule, WhatIsOwedDelaysNoMoveThatHalvesTheStep) {
+  options_.owed = 10;
+  slow_down(5, 1.5, 60);
+  EXPECT_FALSE(is_due());
+  slow_down(5, 1, 60);
+  slow_down(5, 5, 12);
+  EXPECT_TRUE(is_due());
+}
+
 TEST_F(Rule, OnlyAFaultyMachineIsLeftWithoutASpare) {
   options_.openings = {{2, true}};
   options_.most_doubled = 4;

@@ -11,6 +11,9 @@ namespace {
 // Seconds on top of the pause. The first leaves alone a machine that was slowest only by chance.
 constexpr double kPriceOfEachRank = 0.25;
 constexpr double kPriceOfOtherBits = 15;
+// Every move must promise to earn the surcharge for what is owed. But the greater its share of a
+// step, the less of that must first have been lost, and from this share on, none.
+constexpr double kUrgentShare = 0.5;
 
 // The time of the busiest machine in each second, the latest first.
 using Paces = std::vector<double>;
@@ -104,10 +107,12 @@ std::optional<Choice> choose(const Past& past, const Options& options) {
   std::optional<Choice> best;
   double best_score = forced > 0 ? -std::numeric_limits<double>::infinity() : 0;
   const auto consider = [&](Choice choice, double cost) {
-    const double price = cost + kFreezeSeconds + kPriceOfOwing * options.owed;
-    const double score = choice.saving.share * horizon - price;
+    const double price = cost + kFreezeSeconds;
+    const double surcharge = kPriceOfOwing * options.owed;
+    const double score = choice.saving.share * horizon - price - surcharge;
     if (score <= best_score) return;
-    choice.is_due = forced > 0 || choice.saving.seconds > price;
+    const double patience = std::max(1 - choice.saving.share / kUrgentShare, 0.0);
+    choice.is_due = forced > 0 || choice.saving.seconds > price + patience * surcharge;
     best = std::move(choice);
     best_score = score;
   };

@@ -52,11 +52,16 @@ bool has_borrowed(const Job& job, const Job& owner) {
 Index spares_in_reserve(const Job& job) {
   const Index wanted = spares_of(job);
   if (wanted == 0 || !job.run) return wanted;
-  const Index troubled = std::ranges::count_if(job.run->members, [](const Worker* member) {
-    return member->record.drained || member->leaving || member->is_named();
-  });
+  Index going = 0, slow = 0;
+  for (const Worker* member : job.run->members) {
+    if (member->record.drained || member->leaving)
+      ++going;
+    else if (member->is_named())
+      ++slow;
+  }
   const Index doubled = std::ssize(job.members()) - job.next.attempt->machines();
-  return std::min(wanted / kSparesForEachInReserve + troubled + doubled, wanted);
+  // Most slow members recover before a move is due, so they share the spares that await a loss.
+  return std::min(std::max(wanted / kSparesForEachInReserve, slow) + going + doubled, wanted);
 }
 
 Round::Round(Cluster& whole) : cluster(whole) {

@@ -19,7 +19,8 @@ bool has_passed(const Job& job, const Job& other);
 
 // Whether `job` runs on workers that would otherwise be spares of `owner`.
 bool has_borrowed(const Job& job, const Job& owner);
-// How many of its spares a job does not lend: a quarter, and one for each rank that should move.
+// How many of its spares a job does not lend: a quarter, or one for each slow member if that is
+// more, and besides one for each rank that must move or shares a worker.
 Index spares_in_reserve(const Job& job);
 
 class Round {
