@@ -30,8 +30,12 @@ Survey survey_of(const Cluster& cluster, Dataset& dataset, std::span<const NodeN
   if (dataset.protection_if_whole.empty())
     dataset.protection_if_whole = protection_if_whole(shards, listed_nodes(cluster));
 
-  Survey survey{copies.shards_in_question()};
-  for (const auto& [rank, node] : record.copies.bad()) survey.troubled.insert(rank);
+  const std::set<Rank> in_question = copies.shards_in_question();
+  std::set<Rank> damaged;
+  for (const Copies* const table : {&copies, &record.copies})
+    for (const auto& [rank, node] : table->bad()) damaged.insert(rank);
+  Survey survey{in_question};
+  survey.troubled.insert(damaged.begin(), damaged.end());
   for (const NodeName& node : away)
     for (const Rank rank : dataset.nodes.shards_on(node)) survey.troubled.insert(rank);
 
@@ -45,11 +49,14 @@ Survey survey_of(const Cluster& cluster, Dataset& dataset, std::span<const NodeN
       continue;
     }
     survey.troubled.insert(shard.rank);
-    presumed.push_back(only_where(shard.placement, [&](const NodeName& node) {
+    const auto is_presumed = [&](const NodeName& node) {
       return !copies.is_bad(shard.rank, node) && !record.copies.is_bad(shard.rank, node);
-    }));
-    checked.push_back(only_where(
-        presumed.back(), [&](const NodeName& node) { return copies.counts(shard.rank, node); }));
+    };
+    const auto counts = [&](const NodeName& node) { return copies.counts(shard.rank, node); };
+    presumed.push_back(damaged.contains(shard.rank) ? only_where(shard.placement, is_presumed)
+                                                    : shard.placement);
+    checked.push_back(in_question.contains(shard.rank) ? only_where(presumed.back(), counts)
+                                                       : presumed.back());
     if (is_intact(cluster, record, shard)) intact.push_back(shard.placement);
   }
 

@@ -10,7 +10,11 @@ bool Copies::has(std::set<Rank> Holder::*ranks, Rank rank, const NodeName& node)
 }
 
 bool Copies::counts(Rank rank, const NodeName& node) const {
-  return !is_bad(rank, node) && !is_unchecked(rank, node) && !has(&Holder::replaced, rank, node);
+  const auto entry = holders_.find(node);
+  if (entry == holders_.end()) return true;
+  const Holder& holder = entry->second;
+  return !holder.bad.contains(rank) && !holder.unchecked.contains(rank) &&
+         !holder.replaced.contains(rank);
 }
 
 bool Copies::is_former_holder(const NodeName& node) const {
