@@ -31,6 +31,8 @@ class Link {
   virtual void send(Bytes frame) = 0;
   // Bytes queued and not yet given to the kernel.
   virtual Index backlog() const = 0;
+  // Whether it has closed because the peer that it called holds another key.
+  virtual bool has_met_another_key() const = 0;
   // No more frames are delivered. Those already queued still get a moment to leave.
   virtual void close() = 0;
 };

@@ -45,6 +45,7 @@ class SocketLink final : public Link,
   }
 
   Index backlog() const override { return backlog_; }
+  bool has_met_another_key() const override { return has_met_another_key_; }
 
   void close() override {
     closed_ = true;
@@ -75,6 +76,11 @@ class SocketLink final : public Link,
     }
     if (!why_closed_) why_closed_ = why;
     report_close();
+  }
+
+  void end_unopened(const Switchboard::Failure& failure) {
+    has_met_another_key_ = failure.is_for_another_key;
+    end(failure.why);
   }
 
   // Ends it without a word, and for good: nothing more is posted to the thread.
@@ -253,6 +259,7 @@ class SocketLink final : public Link,
   std::vector<Outgoing> queued_;
   std::atomic<Index> backlog_{0};
   std::atomic<bool> closed_{false};
+  std::atomic<bool> has_met_another_key_{false};
   bool dismissed_ = false;
 };
 
@@ -301,7 +308,7 @@ void Network::accept(Descriptor listener, std::function<void(std::shared_ptr<Lin
   State& state = *state_;
   const auto take = [&state, on_link = std::move(on_link)](Socket socket,
                                                            std::optional<TlsSession> tls,
-                                                           const std::string& /*error*/) {
+                                                           const Switchboard::Failure& /*none*/) {
     auto link = std::make_shared<SocketLink>(state.switchboard.context(), state.key);
     state.remember(link);
     link->attach(std::move(socket), std::move(tls));
@@ -315,8 +322,9 @@ void Network::accept(Descriptor listener, std::function<void(std::shared_ptr<Lin
 std::shared_ptr<Link> Network::connect(const Address& address, Seconds timeout, Seconds in_queue) {
   return state_->open([=, this](const std::shared_ptr<SocketLink>& link) {
     const auto done = [link](Socket socket, std::optional<TlsSession> tls,
-                             const std::string& error) {
-      error.empty() ? link->attach(std::move(socket), std::move(tls), true) : link->end(error);
+                             const Switchboard::Failure& failure) {
+      if (!failure.why.empty()) return link->end_unopened(failure);
+      link->attach(std::move(socket), std::move(tls), true);
     };
     state_->switchboard.call_with_tls(address, timeout, in_queue, done);
   });

@@ -52,8 +52,9 @@ struct SharedPort::State {
 SharedPort::SharedPort(Descriptor listener, ClusterKey key, OnSecured on_secured)
     : state_(std::make_unique<State>(std::move(key))) {
   require_cipher();
-  const auto hand_over = [on_secured = std::move(on_secured)](
-                             Socket socket, std::optional<TlsSession> tls, const std::string&) {
+  const auto hand_over = [on_secured = std::move(on_secured)](Socket socket,
+                                                              std::optional<TlsSession> tls,
+                                                              const Switchboard::Failure&) {
     if (on_secured) on_secured(Descriptor(socket.release()), std::move(*tls));
   };
   asio::post(*state_->switchboard.context(),

@@ -1,5 +1,6 @@
 #include "messages/switchboard.hpp"
 
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 
 #include <asio/read.hpp>
@@ -15,6 +16,9 @@ using asio::ip::tcp;
 constexpr Seconds kCallersPatience{15};
 // After running out of descriptors, say.
 constexpr Seconds kAcceptAgainAfter{0.1};
+// Between TCP's keep-alives. A coordinator has an idle link from each worker, and whoever uses such
+// a link has a limit of its own for the answer. Some firewalls forget a link after four minutes.
+constexpr int kIdleSecondsWithTls = 150;
 constexpr std::uint8_t kFirstByteOfTls = 0x16;
 
 std::string failure_to_reach(const Address& address, const std::string& error) {
@@ -38,7 +42,7 @@ std::string describe(const std::error_code& error) {
 class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
  public:
   using Exchange = std::variant<Handshake, TlsSession>;
-  using Done = std::function<void(Socket, Exchange, const std::string& error)>;
+  using Done = std::function<void(Socket, Exchange, const Failure&)>;
 
   Greeting(Socket socket, Exchange exchange, Done done)
       : socket_(std::move(socket)),
@@ -52,14 +56,14 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
     if (timeout) give_up_after(*timeout);
   }
 
-  void allow_for_queue(Seconds longer) { in_queue_ = longer; }
-
-  void connect(const Address& address, const std::shared_ptr<asio::io_context>& context) {
+  // Once it has connected, its deadline is later by `in_queue`.
+  void connect(const Address& address, const std::shared_ptr<asio::io_context>& context,
+               Seconds in_queue = {}) {
     std::error_code is_a_name;
     const auto number = asio::ip::make_address_v4(address.host, is_a_name);
-    if (!is_a_name) return connect(tcp::endpoint(number, address.port));
+    if (!is_a_name) return connect(tcp::endpoint(number, address.port), in_queue);
     // Asio would look all names up on one thread, where one that times out holds up the rest.
-    auto look_up = [context, address, self = shared_from_this()]() mutable {
+    auto look_up = [context, address, in_queue, self = shared_from_this()]() mutable {
       std::string error;
       tcp::endpoint endpoint;
       try {
@@ -67,8 +71,9 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
       } catch (const std::runtime_error& failure) {
         error = failure.what();
       }
-      asio::post(*context, [self = std::move(self), endpoint, error] {
-        if (self->list_ != nullptr) error.empty() ? self->connect(endpoint) : self->finish(error);
+      asio::post(*context, [self = std::move(self), endpoint, in_queue, error] {
+        if (self->list_ != nullptr)
+          error.empty() ? self->connect(endpoint, in_queue) : self->finish(error);
       });
     };
     try {
@@ -93,12 +98,12 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
     std::holds_alternative<TlsSession>(exchange_) ? greet_with_tls() : speak();
   }
 
-  void finish(const std::string& error) {
+  void finish(const std::string& error, bool is_for_another_key = false) {
     const auto self = shared_from_this();
     const Done done = std::move(done_);
     Socket socket = std::move(socket_);
     abandon();
-    done(std::move(socket), std::move(exchange_), error);
+    done(std::move(socket), std::move(exchange_), {error, is_for_another_key});
   }
 
   void abandon() {
@@ -127,19 +132,21 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
     return {shared_from_this(), std::move(next)};
   }
 
-  void connect(const tcp::endpoint& endpoint) {
-    socket_.async_connect(endpoint, then([this] {
-                            reprieve_ = in_queue_;
-                            begin();
-                          }));
+  void connect(const tcp::endpoint& endpoint, Seconds in_queue) {
+    const auto on_connected = [this, in_queue] {
+      if (in_queue > Seconds(0))
+        give_up_after(deadline_.expiry() - asio::steady_timer::clock_type::now() + in_queue);
+      begin();
+    };
+    socket_.async_connect(endpoint, then(on_connected));
   }
 
+  // In place of any earlier deadline.
   void give_up_after(Seconds timeout) {
     expire_after(deadline_, timeout);
-    deadline_.async_wait(then([this] {
-      if (reprieve_ == Seconds(0)) return finish("no answer in time");
-      give_up_after(std::exchange(reprieve_, Seconds(0)));
-    }));
+    deadline_.async_wait([self = shared_from_this()](const std::error_code& is_cancelled) {
+      if (!is_cancelled && self->list_ != nullptr) self->finish("no answer in time");
+    });
   }
 
   Handshake& handshake() { return std::get<Handshake>(exchange_); }
@@ -172,8 +179,12 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
       is_done = tls().greet();
     } catch (const LinkError& error) {
       send_if_it_fits(socket_.native_handle(), tls().output());
-      return finish(error.what());
+      return finish(error.what(), dynamic_cast<const AnotherKey*>(&error) != nullptr);
     }
+    // Not sooner, since only a keep-alive tells a waiting caller that the peer has been reset.
+    if (is_done)
+      ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_KEEPIDLE, &kIdleSecondsWithTls,
+                   sizeof kIdleSecondsWithTls);
     const ByteView output = tls().output();
     asio::async_write(
         socket_, asio::buffer(output.data(), output.size()), then([this, is_done](std::size_t) {
@@ -188,8 +199,6 @@ class Switchboard::Greeting : public std::enable_shared_from_this<Greeting> {
 
   Socket socket_;
   asio::steady_timer deadline_;
-  Seconds in_queue_{0};
-  Seconds reprieve_{0};  // past the deadline: `in_queue_` once it has connected, until used
   Exchange exchange_;
   std::array<std::uint8_t, 1024> arrived_{};
   const ClusterKey* key_for_tls_ = nullptr;
@@ -219,10 +228,10 @@ void Switchboard::call(const Address& address, const Purpose& purpose, OnCalled 
   const auto greeting = std::make_shared<Greeting>(
       Socket(*context_), Handshake::caller(key_, purpose),
       [done = std::move(done), address](Socket socket, Greeting::Exchange ended,
-                                        const std::string& error) {
+                                        const Failure& failure) {
         done(std::move(socket),
-             error.empty() ? std::get<Handshake>(ended).agreement() : Agreement{},
-             failure_to_reach(address, error));
+             failure.why.empty() ? std::get<Handshake>(ended).agreement() : Agreement{},
+             failure_to_reach(address, failure.why));
       });
   greeting->enlist(outgoing_, std::nullopt);
   greeting->connect(address, context_);
@@ -233,23 +242,21 @@ void Switchboard::call_with_tls(const Address& address, Seconds timeout, Seconds
   if (stopped_) return;
   const auto greeting = std::make_shared<Greeting>(
       Socket(*context_), TlsSession::caller(derive_key(key_, kNodeIdentity)),
-      [done = std::move(done), address](Socket socket, Greeting::Exchange ended,
-                                        const std::string& error) {
-        done(std::move(socket), std::get<TlsSession>(std::move(ended)),
-             failure_to_reach(address, error));
+      [done = std::move(done), address](Socket socket, Greeting::Exchange ended, Failure failure) {
+        failure.why = failure_to_reach(address, failure.why);
+        done(std::move(socket), std::get<TlsSession>(std::move(ended)), failure);
       });
   greeting->enlist(outgoing_, timeout);
-  greeting->allow_for_queue(in_queue);
-  greeting->connect(address, context_);
+  greeting->connect(address, context_, in_queue);
 }
 
 void Switchboard::answer(Descriptor listener, const OnAnswered& on_answered,
                          const OnSecured& on_secured) {
   const auto done = [on_answered, on_secured](Socket socket, Greeting::Exchange ended,
-                                              const std::string& refusal) {
-    if (!refusal.empty()) return;
+                                              const Failure& refusal) {
+    if (!refusal.why.empty()) return;
     if (auto* const tls = std::get_if<TlsSession>(&ended))
-      return on_secured(std::move(socket), std::move(*tls), "");
+      return on_secured(std::move(socket), std::move(*tls), {});
     on_answered(std::move(socket), std::get<Handshake>(ended).agreement());
   };
   listen(std::move(listener), [this, done, takes_tls = on_secured != nullptr](Socket socket) {
@@ -260,9 +267,9 @@ void Switchboard::answer(Descriptor listener, const OnAnswered& on_answered,
 }
 
 void Switchboard::answer_with_tls(Descriptor listener, const OnSecured& on_secured) {
-  const auto done = [on_secured](Socket socket, Greeting::Exchange ended,
-                                 const std::string& refusal) {
-    if (refusal.empty()) on_secured(std::move(socket), std::get<TlsSession>(std::move(ended)), "");
+  const auto done = [on_secured](Socket socket, Greeting::Exchange ended, const Failure& refusal) {
+    if (refusal.why.empty())
+      on_secured(std::move(socket), std::get<TlsSession>(std::move(ended)), {});
   };
   listen(std::move(listener), [this, done](Socket socket) {
     return std::make_shared<Greeting>(std::move(socket), TlsSession::answerer(key_), done);

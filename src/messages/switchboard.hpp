@@ -28,9 +28,13 @@ class Switchboard {
       std::function<void(Socket socket, const Agreement& agreed, const std::string& error)>;
   using OnAnswered = std::function<void(Socket socket, const Agreement& agreed)>;
 
-  // All others speak TLS. Unless there is an `error`, the session's handshake has ended.
-  using OnSecured = std::function<void(Socket socket, std::optional<TlsSession> session,
-                                       const std::string& error)>;
+  struct Failure {
+    std::string why;  // empty if there is none
+    bool is_for_another_key = false;
+  };
+  // All others speak TLS. Unless there is a failure, the session's handshake has ended.
+  using OnSecured =
+      std::function<void(Socket socket, std::optional<TlsSession> session, const Failure& failure)>;
 
   explicit Switchboard(ClusterKey key);
   Switchboard(const Switchboard&) = delete;

@@ -168,7 +168,8 @@ void LeaderLine::connect(Coordinator& coordinator) {
   const auto on_close = [=, this, &coordinator](const std::string& why) {
     if_current([this, &coordinator, why] {
       if (leader_ == &coordinator) spdlog::warn("lost the leader: {}", why);
-      if (why.ends_with(AnotherKey().what()) && !std::exchange(coordinator.has_refused_key, true))
+      if (coordinator.link->has_met_another_key() &&
+          !std::exchange(coordinator.has_refused_key, true))
         spdlog::error(
             "{} refuses this worker's node.key; copy it from a node that works, and start again",
             coordinator.address.text());

@@ -122,6 +122,16 @@ TEST_F(EchoServer, ABlockingLinkSpeaksTheSameProtocol) {
   EXPECT_THROW(link.receive(reply), LinkError);
 }
 
+TEST_F(EchoServer, AClosedLinkSaysWhetherTheKeyWasTheCause) {
+  for (const bool is_wrong : {false, true}) {
+    Network client(is_wrong ? ClusterKey{"another key"} : kKey);
+    const auto link = client.connect(address_, kPatience);
+    link->send({});
+    run_to_close(*link);
+    EXPECT_EQ(link->has_met_another_key(), is_wrong);
+  }
+}
+
 TEST_F(EchoServer, TheWrongKeyIsRefusedByName) {
   Network client({"another key"});
   EXPECT_THAT(run_to_close(*client.connect(address_, kPatience)).why, HasSubstr("key"));
