@@ -79,3 +79,10 @@ that was held to a tenth of its core, once, was replaced before the crash, which
   merge reports, and an attempt that is stored as a change. Neither was built.
 - The leader's simulation now charges its rounds and the bytes that it stores, besides its messages. `Scale.ASlowLeaderIsOnlySlow` still holds.
 - Over 2% of a core does not depend on the workers: etcd, and the coordinators' greetings.
+- I let all simulated workers start at once, expecting the [mended queue](bugs/thousands-of-workers-never-join.md) to take them. In three runs they had
+  not joined after two minutes. In a fourth, each coordinator sat at its limit of 4,096 unproven callers, beyond which it crowds out the oldest.
+  One thread makes the handshakes of 2,600 simulated workers, so each answers far later than a real one. They still start 1,000 a second.
+- With half of 5,200 workers missing, the leader took 31 to 43% of a loaded core, and up to 42% of that was five look-ups for each copy in a survey.
+  A survey now makes one or none, unless the shard is damaged; the gain was not timed. `why_unreadable` was another 12 to 24%, and is unchanged.
+- Later profiles at 5,000 showed nothing cheap. Stepping: calls to etcd and the other coordinators 9%, letters 8%, spares 6%, placing 6%, speeds 5%.
+  A save: reading the reports 18%, posts 10%, letters 9%. A crash: rounds 22%, letters 10%, reports 10%.

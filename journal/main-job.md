@@ -103,11 +103,14 @@ The final bits were not compared with an undisturbed run's. The rows that were c
 | The leader is killed | No new attempt, and the job went on. The next led only after 22 s |
 | One save's slow disks | Their 300 events erased the job's log. Mended |
 
-Three things are open, and simulated workers show none of them, since their packets cost a coordinator nothing.
+Three things were open, and simulated workers show none of them, since their packets cost a coordinator nothing.
 
 - After that change of leader, all 9,900 still talked to the leader without a relay 25 s later. Its core stayed full for the 70 s that I watched, and rows came in bursts.
 - A follower's core is about 40% busy, though its process takes 3%. I guess that this is TCP's keepalive on 9,900 idle links.
 - While half the workers were missing, the leader spent most of its time inspecting the save that it could not read. After the mended cold start,
   protection was not back within a minute of the new attempt.
+
+Since then, [the tree forms under such a load](bugs/tree-does-not-form-under-an-overrun-leader.md), an idle link is probed every 150 s in place of 20,
+and [a survey looks up less](leader-at-ten-thousand.md). None of these has run on so many real workers, so the guess is still one.
 
 I did not see stepping resume after that cold start. Its save was of 8922feef, whose unreleased stepping state the newer build refuses.
