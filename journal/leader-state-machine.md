@@ -78,6 +78,33 @@ rebuilt within a minute anyway. It left the list and has a test of its own. The 
 all caught. The rarest, a deposed leader deleting a later attempt's save, first showed at seed 7,740
 of the thousand seeds that end in 0.
 
+## After the leader was rebuilt
+
+Once a job's saves [only moved forward](rebuilds.md), all 41 planted bugs were run again.
+
+| Caught by | Bugs |
+| --- | --- |
+| `MakingRoom`, or the first tenth of the schedules | 38 |
+| Later schedules: unchecked copies trusted by a new leader (seed 131), and a fallback that goes before the output is safe (702) | 2 |
+| Nothing: an old attempt's report counts | 1 |
+
+That one passed every plain test, and the 12,500 general and takeover schedules. Late heartbeats used to show it, and my guess is that
+they no longer do because the leader now drops any that another has overtaken. `Recovery.AReportOfAnEarlierAttemptCountsForNothing` now
+catches it. The script plays the first tenth of each kind of schedule first, since all of them take about 20 minutes of a busy core.
+
+New seeds gave 32,395 schedules of the ten kinds: 11,935 from seed 100,000, and after the fix below 20,460 from 200,000, 300,000 and
+400,000. That is a tenth of the manual's long run. Four failed, and none lost data or gave a wrong row.
+
+| Seed | Outcome |
+| --- | --- |
+| 102035 | A bug: [a fallback went while it was being repaired](bugs/fallback-goes-while-it-is-repaired.md) |
+| 101014 | [Probably the audit's fault](leads/saves.md#the-simulation) |
+| 105002, 302008 | [Open, in the queue](leads/queue.md) |
+
+A model that had not written them read two edits to tests. The store's model now lets a joined dataset commit without its rows, but only
+one that is taken up to be split, and it requires that such a one is never kept. `LongSheetQueue` now writes with a real kernel, asserts that
+the cell changed, and must still find the earlier flip. Both are as strict as before.
+
 ## Wrong guesses
 
 - That a save which a member cannot write should end the attempt. For the last save that throws away

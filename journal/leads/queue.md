@@ -22,3 +22,10 @@
 In seed 16 of a campaign at e5408839, a job took 12.9 s to run again after a crash, where 10 s is promised. Three workers and the leader had
 been lost 3 s after every disk had been full, and the job was told to pause meanwhile. The machine was overloaded, which I blamed at first.
 But the job started half a second after the lost workers returned, so it had been waiting for them. Why it took no spare is not settled.
+
+Two of 380 new schedules of `QueueSchedules` fail, and neither is diagnosed.
+
+- Seed 105002: a job was resized from five workers to six, past one that waited. Much later that one was resized to three, with two
+  workers idle, and did not get the sixth back.
+- Seed 302008: a worker was cut off from one peer, and 210 s later from another. Two jobs then took turns to start on that pair and fail,
+  for the 150 s of the cut, though a third worker was idle.

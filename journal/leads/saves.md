@@ -62,6 +62,10 @@ A model that had not written the later changes to the oracles read them. It foun
 and that now excuses only a job that can neither take a spare nor shrink. One job's delay still extends the limit of all, since they queue
 behind it. A smaller cluster is still reckoned without any draining worker, though the leader counts those that hold the last save.
 
+Seed 101014 of `ClaimNoMoreProtectionThanTheDisksGive` says that a protection of 0 is overstated, and is not settled. A worker restarted
+without a fragment and then went silent, so its copy could not be checked. A new leader had suspected it for 15 s when the audit's 24 s ran out.
+The audit's other allowances begin again under a new leader, and this one does not. It was left as it is.
+
 ## Fallbacks
 
 These are of 0.3.0, whose jobs went back themselves. [Rebuilds](../rebuilds.md) have replaced that, and trials of lost saves.

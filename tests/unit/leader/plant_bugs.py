@@ -16,6 +16,10 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+# The tests that each bug meets, until one fails. Those that catch most for their time come first.
+ROUNDS = ["MakingRoom.*:Recovery.AReportOfAnEarlierAttempt*:*/Schedules.Claim*/0:*RoomSchedules*/0",
+          "Faults/Schedules*/0", "Faults/*Schedules*/0", "*Schedules*"]
+
 # Its name, its file, the code that it replaces, and the bug.
 BUGS = [
     ("a save commits with a shard missing", "saves.cpp",
@@ -126,9 +130,12 @@ def try_bug(build, link, name, file, old, new):
         # An object that is named first takes the place of the library's own.
         linker = link.replace("-o leader_tests", f"{scratch}/bug.o -o {scratch}/tests")
         subprocess.run(linker, shell=True, cwd=build, check=True)
-        done = subprocess.run([f"{scratch}/tests", "--gtest_filter=*Schedules*:MakingRoom.*",
-                               "--gtest_fail_fast"], capture_output=True, text=True)
-    found = re.search(r"seed \d+: .{0,70}|FAILED  \] MakingRoom\S+", done.stdout)
+        for tests in ROUNDS:
+            done = subprocess.run([f"{scratch}/tests", f"--gtest_filter={tests}",
+                                   "--gtest_fail_fast"], capture_output=True, text=True)
+            if done.returncode != 0:
+                break
+    found = re.search(r"seed \d+: .{0,70}|FAILED  \] \S+", done.stdout)
     outcome = "MISSED" if done.returncode == 0 else found[0] if found else "the test crashed"
     return done.returncode != 0, f"{name}: {outcome}"
 

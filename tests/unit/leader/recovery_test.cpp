@@ -18,6 +18,25 @@ TEST(Recovery, ASpareKeepsTheLayoutAndSurvivorsKeepTheirRanks) {
   EXPECT_EQ(run.status()["lineage"], 1);
 }
 
+TEST(Recovery, AReportOfAnEarlierAttemptCountsForNothing) {
+  Running run(1);
+  run.world.crash(run.rank(1));
+  run.seconds_to_step_again();
+  const WorkerInfo survivor = run.rank(0).info;
+  const auto outlasts_a_crash_in = [&](Attempt attempt) {
+    Summary summary = first_summary(
+        {.info = survivor,
+         .free_disk_bytes = survivor.disk_bytes,
+         .ranks = {{.id = {run.job, attempt}, .status = {.phase = SolverPhase::crashed}}}});
+    summary.reports.front().number = 1'000'000 + attempt.value;  // so none has overtaken it
+    run.world.leader().on_summary(run.world.now, summary);
+    run.world.run_for(1);
+    return run.status()["attempt"] == 2 && run.status()["state"] == "running";
+  };
+  EXPECT_TRUE(outlasts_a_crash_in(Attempt(1)));
+  EXPECT_FALSE(outlasts_a_crash_in(Attempt(2)));
+}
+
 TEST(Recovery, ANewLeaderKeepsTheSpareForAJobWhoseLossItHasYetToFind) {
   Running run(1);
   Machine& lost = run.rank(1);
