@@ -40,3 +40,10 @@ ran out of time. **So both are still missed.** Of a restore's 0.68 s on a smalle
 
 On the large grid with eight threads, a restore's 0.71 s were 0.04 of set-up, 0.23 of reading, 0.05 of ghosts and 0.32 of the first step with its checks. So that step alone is about half of
 0.3.0's whole wait. [Touching the pages beforehand](many-threads.md#what-lost) only moved the time.
+
+More readers do help a solver that has many threads and reads its own disk. Neither change below is made, since neither was tried on reading from other machines, where they would mean more links and more round trips.
+
+| 16 threads, in turn | 6 readers, batches of 4 MB, as now | Batches of 256 KB | 16 readers | Both |
+| --- | --- | --- | --- | --- |
+| Reading, s | 0.29, 0.20, 0.24 | 0.22, 0.21, 0.25 | 0.15, 0.15, 0.15 | 0.13, 0.12, 0.12 |
+| From `resume` to the next row | 0.77, 0.68, 0.72 | 0.66, 0.69, 0.70 | 0.61, 0.59, 0.58 | 0.53, 0.55, 0.53 |

@@ -44,7 +44,7 @@ That is 0.3.0's figure again, and about 3% of the step. The phase reads six arra
 | Trial | Result |
 | --- | --- |
 | Plain stores for `demo`'s delivery, in place of those that pass the cache | 6.2 and 6.1 ms, against 6.0 and 5.8 |
-| 14, 32 or 40 tiles for `demo`, in place of 20 | 7.1, 6.7; 5.5, 5.3; 6.6, 4.9. With 32 the deepest tile is as deep as with 20, and the total work is greater. I cannot explain its gain, so I left the rule alone |
+| 14, 32 or 40 tiles for `demo`, in place of 20 | 7.1, 6.7; 5.5, 5.3; 6.6, 4.9. With 32 the deepest tile is as deep as with 20, and the total work is greater. Three more pairs gave 0.90 to 0.92 for 32, and 0.97 to 1.00 on `retau180`. I cannot explain that gain, and have not tried fewer threads, so the rule is as it was |
 | Each thread touches its own part of the fresh arrays before a start's first sweep ("Take a start's fresh pages on all threads at once") | I guessed that threads which meet on a fresh huge page each clear a copy. On eight threads the first step after a restore lost 0.03 s, and the touching took 0.03 |
 
 **Not built: tiles that are cut in y.** With 32 threads a tile of `demo` has four rows, so the stages do 1.75 times the work and read 2.75 times the bytes. Two layers would allow
