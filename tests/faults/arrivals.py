@@ -21,6 +21,7 @@ CASE = SMALL_CASE | {
     "initial": {"kind": "file", "path": "uploaded.h5"},
     "resources": {"workers": 2},
 }
+LARGE = {"grid": SMALL_CASE["grid"] | {"cells": [128, 64, 72]}, "resources": {"workers": 2}}
 FIELD = {
     "grid": {
         "lx": 6.283, "lz": 3.142, "nx": NX, "nz": NZ,
@@ -64,6 +65,26 @@ class Arrivals:
 
         self.cluster.until(submit, "an uploaded field started no job")
         return made["job"]
+
+    def upload_by_parts(self) -> str:
+        """Gives the job that starts from a field of several slabs."""
+        folder = self.cluster.hosts.folder
+        case, exported = folder / "case.toml", folder / "exported"
+        case.write_text(Recipe("", SMALL_CASE | LARGE | {"time": {"steps": 1}}).text())
+        self._command("watch", source := self._command("submit", case))
+        self._command("export", source, "--out", exported)
+        self._command("delete", source)
+
+        initial = {"kind": "file", "path": str(exported / "final.h5")}
+        case.write_text(Recipe("", CASE | LARGE | {"initial": initial}).text())
+        words = "submit", case, "--request-id", f"parts-{source}", "--part"
+        self._command(*words, "2/2")
+        self._lose_disks(3)
+        jobs = {self._command(*words, part) for part in ("1/2", "2/2")} - {""}
+        shutil.rmtree(exported)
+        if len(jobs) != 1:
+            raise Stuck(f"after {self.cluster.note}, one field's parts made the jobs {jobs}")
+        return jobs.pop()
 
     def unpack(self) -> str:
         """Gives the job that the last pack makes."""

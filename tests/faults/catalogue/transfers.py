@@ -37,3 +37,9 @@ def disks_are_lost_while_data_arrives(cluster: Injector) -> None:
     arrivals = Arrivals(cluster)
     arrivals.test_the_claim_and_pack(arrivals.upload())
     arrivals.test_the_claim_and_pack(arrivals.unpack())
+
+
+@fault(0, loses_data=True)
+def disks_are_lost_between_the_parts_of_an_upload(cluster: Injector) -> None:
+    arrivals = Arrivals(cluster)
+    arrivals.test_the_claim_and_pack(arrivals.upload_by_parts())
