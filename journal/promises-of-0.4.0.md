@@ -1,0 +1,24 @@
+# Checking the release, and its newest promises, from outside
+
+A model that wrote none of the code tried these on real processes on one busy machine, with four cores. Each ran once or twice, so a rare fault could have been missed.
+
+| Promise | Trial | Outcome |
+| --- | --- | --- |
+| What 0.3.0 stored opens whole and goes on | Twelve jobs in every state, with snapshots, planes, probes, statistics, a scalar and both precisions. The manual's steps, and then the loss of three workers' disks and a coordinator's. Also its packs, archives, exports and runs' folders | Held. Exports had the same numbers, leaving aside the two error bars that the changelog names. After 60 more steps of a fixed size, fields were within 1.1e-15 of 0.3.0's own, or 1.5e-7 in mixed precision |
+| The same, with the new rule for the step | Eleven shipped flows on coarse grids, for 50 more steps | Held. Re_tau and the energy were within 2e-4 of 0.3.0's at equal times |
+| A slip in an upgrade deletes nothing | A job that was not paused, a worker with the old package, and a start of 0.3.0 on the new folders | Held. That job needed `--new-realisation`, and said so |
+| The package runs elsewhere, with Debian's newest parts | An ordinary user, in a root with only glibc and libgcc_s | It ran, but [eleven libraries were outdated](bugs/package-has-outdated-libraries.md) |
+| Workers that start together all join | 400 were killed and started, with and without the coordinators | Held, in 41 s |
+| A fault of coordinators alone costs no step | All three hang for 15 to 20 s, and are reset | Jobs rolled back. A worker's call waited in a queue that no longer existed, until TCP's first keep-alive at 20 s, and the next leader gave it up at 15 |
+| A machine that garbles messages is named, also by the next leader, and gets no strike | `one_machine_garbles_until_it_is_named` | Held |
+| Flipped bits do not get through, over solid ground and with coded halos | 400 random flips on `flips/ground.toml`, in both precisions | Held: 59 were caught, 1 crashed, and 340 had no effect |
+| Two ranks on one worker survive another fault, and part again | `doubled_ranks_meet_another_fault` | Held. A host without the memory for a takeover was not tried |
+| `archive` lets go only of what S3 has, and an export there equals a folder's | Killed commands, crashed nodes, lost disks, and a server that vanished, got damaged bodies or answered with errors | Held |
+| A prefix in S3 takes one export | A finished part of a running job was run again | It begins a new export there, as in a folder. The mixture does not open |
+| Parts of an upload make one job, with a whole upload's bits | Killed parts, lost disks and a crashed leader | Held |
+| Pages list each job or worker once, with those in trouble first | 231 jobs and 400 workers, around the loss of a rack and the leader | Held |
+| Jobs save and wait before the coordinators' disks fill | Ballast on two or three disks; and real rows on a lone coordinator's, with a restart and then `delete` | Held. A job that had just crashed waits with its shown steps unsaved |
+
+The first version of `coordinators_run_out_of_room` expected even that job to save. It now waits until the jobs have saved since the last fault.
+
+Splitting the catalogue and adding to it changed which faults a seed draws. The plans in `test_faults.py` name theirs, and are as they were.
