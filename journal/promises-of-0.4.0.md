@@ -9,7 +9,7 @@ A model that wrote none of the code tried these on real processes on one busy ma
 | A slip in an upgrade deletes nothing | A job that was not paused, a worker with the old package, and a start of 0.3.0 on the new folders | Held. That job needed `--new-realisation`, and said so |
 | The package runs elsewhere, with Debian's newest parts | An ordinary user, in a root with only glibc and libgcc_s | It ran, but [eleven libraries were outdated](bugs/package-has-outdated-libraries.md) |
 | Workers that start together all join | 400 were killed and started, with and without the coordinators | Held, in 41 s |
-| A fault of coordinators alone costs no step | All three hang for 15 to 20 s, and are reset | Jobs rolled back. A worker's call waited in a queue that no longer existed, until TCP's first keep-alive at 20 s, and the next leader gave it up at 15 |
+| A fault of coordinators alone costs no step | All three hang for 15 to 20 s, and are reset | [Jobs rolled back](bugs/reset-coordinators-cost-a-rollback.md), which is mended |
 | A machine that garbles messages is named, also by the next leader, and gets no strike | `one_machine_garbles_until_it_is_named` | Held |
 | Flipped bits do not get through, over solid ground and with coded halos | 400 random flips on `flips/ground.toml`, in both precisions | Held: 59 were caught, 1 crashed, and 340 had no effect |
 | Two ranks on one worker survive another fault, and part again | `doubled_ranks_meet_another_fault` | Held. A host without the memory for a takeover was not tried |

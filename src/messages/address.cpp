@@ -81,9 +81,11 @@ std::uint16_t port_of(const Descriptor& socket) {
 void tune_connection(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 20);
+  // Only a probe tells a worker that waits in a coordinator's queue that this machine was reset. It
+  // must learn that before the next leader gives it up.
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 4);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 5);
 }
 
 void send_if_it_fits(int socket, ByteView bytes) {
