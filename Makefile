@@ -4,6 +4,7 @@ JOBS ?= $(shell nproc)
 PYTHON := /usr/bin/python3
 SANITIZE ?=
 STRICT ?= OFF
+export ASAN_OPTIONS ?= detect_stack_use_after_return=1
 
 .PHONY: all demo test lint package clean
 .NOTPARALLEL:
