@@ -93,3 +93,35 @@ So the guard stays. These local cures lost. They are in the commit "Try cures fo
 
 A z³ term of 0.131 and a lengthening of 0.45 would give 7% more at best. I did not take it. The lag is already at its limit early in the start, the two guards on the worst cell bind in large boxes,
 and the wall's error in strong events is the long step's weak point. It was not run.
+
+## Other flows, tried by a model that did not write the rule
+
+Eight flows ran at Re_tau of about 180: scalars at Pr 0.025, 1 and 7, a canopy, stable and unstable stratification, rotation about z, and transition from the default start.
+Each had 64 x 96 x 48 and 48 x 320 x 32 tanh cells (half as many in y for the canopy), with a first cell of 0.2 wall units in mixed precision, and of 1 in double.
+From two to four fields of each, the default step and 0.3.0's were compared with about a third of the step, over 5 to 12 time units. None of 382 runs blew up or raised an alarm.
+
+| Flow | Step, over 0.3.0's | Worst error of the friction, mean velocity or Nusselt number | Of an rms velocity or scalar |
+| --- | --- | --- | --- |
+| Pr 0.025, Pr 7 and the canopy | 1.00 to 1.02 | 0.07% | 0.5% |
+| Pr 1 | 1.02 to 1.18 | 0.05% | 0.4% |
+| Stable | 1.03 to 1.25 | 0.06% | 0.8% |
+| Unstable | 1.28 to 1.33 | 0.08% | 0.8% |
+| Rotation | 1.21 to 1.35 | 0.10% | 1.1 ± 0.3%, on the quiet side |
+
+Twins then followed the last three. These are their worst figures in per cent, in the second and third of their four windows, of 4 time units (2.5 on 320 cells).
+
+| Flow | Cells in y; first cell | Twins | rms velocity | rms gradient |
+| --- | --- | --- | --- | --- |
+| Rotation | 96; 0.2 | 20 | -0.45 ± 0.10 | -1.5 ± 0.3 |
+| | 96; 1 | 20 | -0.39 ± 0.05 | -1.2 ± 0.2 |
+| | 320; 0.2 | 11 | -0.34 ± 0.09 | -0.8 ± 0.3 |
+| Stable | 96; 0.2 | 20 | -0.33 ± 0.04 | -0.9 ± 0.1 |
+| | 96; 1 | 20 | -0.36 ± 0.05 | -0.9 ± 0.1 |
+| Unstable | 96; 0.2 | 20 | +0.22 ± 0.12 | +0.7 ± 0.4 |
+| | 320; 0.2 | 9 | -0.17 ± 0.07 | -0.8 ± 0.3 |
+
+The stable flow turned laminar in the smaller box. In the fourth window the twins begin to part. Its worst figure is +6.7 ± 4.0% for dv/dx at the unstable flow's wall, which only an ensemble could settle.
+In transition, twelve seeds had the friction velocity within 0.25% up to time 9, its peak at -0.04 ± 0.09%, and its mean from time 5 to 25 at +0.3 ± 0.2%. So the rule was left as it is.
+
+**A false lead.** The statistics of those short runs had rms vorticities out by up to 7% at a quiet wall. Budgets are sampled rarely, and so at other instants in each run.
+Eight pairs of fields at one instant, after 5 time units, had every rms gradient within 1.1% near the walls, and within 4% in any one plane.

@@ -170,3 +170,7 @@ Five more runs at Re_tau 180, with plain steps, meet every limit. Each run also 
 | The total shear stress's largest departure from a straight line, over the wall stress | 0.2% | 0.5% |
 | The largest residual of the budgets of k, uu, vv, ww and uv, over that budget's peak source | 1.1% | 0.5% |
 | The sum of a spectrum, against its variance | 2e-13 | 1e-10 |
+
+**Whose miss it is.** The six seeds above with plain steps and the frame at 0.77 have Re_tau 176.59 +- 0.08, and +1.1 to +1.4% in the mean velocity; 0.3.0's own run has 176.6 and +1.4%. So 0.85 of
+the 1.0% was there before. The two long runs are 0.18 +- 0.10% under those six, and with the ensembles the step's part is 0.13 +- 0.05%. That is far within the step's own bound, but it is half
+of the margin that the grid had left, and a run's noise is the other half. 224 cells in x should give about +1.2%, at 1.36 times the cost. That has not been run to its end.
