@@ -113,7 +113,7 @@ struct PendingSave {
   std::map<NodeName, std::vector<double>> waits;  // shards' seconds, by the node slowest for each
   std::set<NodeName> dropped;                     // holders that became unusable meanwhile
   std::optional<double> refused_since;            // its shards fit, but no disk takes a copy
-  bool shuns_full_disks = false;                  // for that has lasted
+  bool shuns_full_disks = false;                  // no disk takes a copy, so it commits without
 
   bool is_safe(Rank rank) const {
     return shards.contains(rank) &&
@@ -216,7 +216,7 @@ struct Job {
   double events_due = std::numeric_limits<double>::infinity();  // to be stored
 
   double stopped_at = kLongAgo;
-  double last_row_at = kLongAgo;  // before that
+  double last_row_at = kLongAgo;  // of the last row before `stopped_at`
   double retry_at = kLongAgo;
   Index regrouping = 0;  // members that must still fall idle before it is worth trying to restart
   Index setbacks = 0;    // failed attempts since the last save
