@@ -37,7 +37,7 @@ std::optional<std::string> reason_to_keep(const Cluster& cluster, const Worker& 
     return "its work is still being handed over";
   for (const auto& [id, dataset] : cluster.datasets)
     if (awaits_rebuilding(cluster, dataset, worker.name()))
-      return fmt::format("data of {} {} that it held has not been copied elsewhere",
+      return fmt::format("data of {} {} that it held has not been rebuilt elsewhere",
                          id.kind == DatasetKind::upload ? "upload" : "job", id.job);
   return std::nullopt;
 }
