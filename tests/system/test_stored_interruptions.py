@@ -13,6 +13,7 @@ import subprocess
 import numpy as np
 import pytest
 
+from api import Api
 from archives import INTERRUPTED, as_if_in_place, opened
 from cluster import PORT_CLAIMS, Cluster, background, millrace, read_rows, wait_until
 from interruptions import SAFE_STEP, SURVIVORS, WEAK_STEP, finish, is_doubted, submit
@@ -180,7 +181,10 @@ def wait_until_vouched_for(cluster):
 def assert_goes_on_from_the_older_records(cluster, folder):
     wait_until_vouched_for(cluster)
     assert [job["job"] for job in cluster.json("queue")] == ["1"]
-    cluster.wait_for("1", lambda status: not status["snapshots"])  # it was archived
+    # 0.3.0 archived it without a receipt, so it stays listed until its user gives it up.
+    assert cluster.status("1")["snapshots"] == [10]
+    assert Api.leader(cluster).post("/v1/jobs/1/forget", {"step": 10})[0] == 200
+    cluster.wait_for("1", lambda status: not status["snapshots"])
     assert_exports(cluster, "1", folder, without=["snapshots"])
     assert_goes_on(cluster, "1")
     assert int(cluster.submit(folder / "case.toml")) > 2
