@@ -99,7 +99,8 @@ New seeds gave 32,395 schedules of the ten kinds: 11,935 from seed 100,000, and 
 | --- | --- |
 | 102035 | A bug: [a fallback went while it was being repaired](bugs/fallback-goes-while-it-is-repaired.md) |
 | 101014 | [Probably the audit's fault](leads/saves.md#the-simulation) |
-| 105002, 302008 | [Open, in the queue](leads/queue.md) |
+| 105002 | [Open, in the queue](leads/queue.md) |
+| 302008 | A bug: [a job that might not grow kept its cut-off worker](bugs/job-that-may-not-grow-keeps-its-cut-off-worker.md) |
 
 A model that had not written them read two edits to tests. The store's model now lets a joined dataset commit without its rows, but only
 one that is taken up to be split, and it requires that such a one is never kept. `LongSheetQueue` now writes with a real kernel, asserts that

@@ -51,6 +51,27 @@ TEST(Blame, ASpareThatIsStillDoubtedIsTriedBeforeTheWorkerThatIsCutOff) {
   EXPECT_LE(world.status(job)["attempt"], 4);
 }
 
+// The job would like all three workers, but the one that waits keeps it from growing.
+TEST(Blame, AJobThatMayNotGrowStillLeavesTheWorkerThatIsCutOff) {
+  World world(6, 1);
+  const JobId job = start_pair(world);
+  Case other = small_case(3, kEndless);
+  other.resources.min_workers = 3;
+  world.run_until(world.submit(other), "running", 30);
+  world.submit(other);
+  world.ask("resize", job, {{"workers", 3}, {"min_workers", 2}});
+  Machine& doubted = world.machine(5);
+  for (Index turn = 0; turn < 8; ++turn) {
+    world.machines.start(doubted);
+    world.run_for(2);
+  }
+  Machines::cut(world.machine(0), world.machine(1), kForEver);
+  seconds_to_go_on(world, job);
+  EXPECT_LE(world.status(job)["attempt"], 4);
+  EXPECT_EQ(world.status(job)["workers"], 2);
+  EXPECT_THAT(world.status(job)["nodes"], testing::Contains(doubted.info.name));
+}
+
 TEST(Blame, AJobThatPausesForLostMachinesNamesThemThoughOthersAreOnlyBusy) {
   for (const Index others : {0, 1}) {
     World world(2 + others, 1);

@@ -41,32 +41,6 @@ void keep_one_arithmetic(const Cluster& cluster, const Job& job, std::vector<Wor
   std::erase_if(candidates, [&](const Worker* worker) { return !worker->has(chosen); });
 }
 
-void sort_best_first(const Cluster& cluster, const Job& job, std::vector<Worker*>& candidates) {
-  std::unordered_set<std::string_view> former(candidates.size());
-  if (job.next.attempt)
-    for (const Member& member : job.members()) former.insert(member.name);
-  // Whatever the others have done before, one of them is a better guess.
-  const auto ended_last_attempt = [&](const Worker& worker) {
-    return job.setbacks > 0 && worker.demerit_at == job.stopped_at;
-  };
-  using Key =
-      std::tuple<bool, bool, bool, bool, bool, bool, std::size_t, double, bool, bool, double>;
-  std::vector<std::pair<Key, Worker*>> keyed;
-  keyed.reserve(candidates.size());
-  for (Worker* const worker : candidates) {
-    const bool is_former = former.contains(worker->name());
-    keyed.emplace_back(
-        Key(ended_last_attempt(*worker), is_repeat_offender(cluster, *worker),
-            is_suspect(job, worker->name(), is_former), is_doubted(cluster, *worker),
-            is_slow(cluster, *worker), !is_former, worker->record.strikes.size(),
-            std::round(demerits_of(cluster, *worker)), worker->unfit_until > cluster.now,
-            !stands_by(cluster, *worker, job), slowness_of(cluster, *worker)),
-        worker);
-  }
-  std::stable_sort(keyed.begin(), keyed.end(), [](auto& a, auto& b) { return a.first < b.first; });
-  for (std::size_t i = 0; i < keyed.size(); ++i) candidates[i] = keyed[i].second;
-}
-
 // The first `count` candidates that have room, or fewer.
 std::vector<Worker*> take_with_room(std::span<Worker* const> candidates, Index count,
                                     const Estimate& need, Room& room) {
@@ -122,6 +96,32 @@ std::string who_is_missing(const Cluster& cluster,
 }
 
 }  // namespace
+
+void sort_best_first(const Cluster& cluster, const Job& job, std::vector<Worker*>& candidates) {
+  std::unordered_set<std::string_view> former(candidates.size());
+  if (job.next.attempt)
+    for (const Member& member : job.members()) former.insert(member.name);
+  // Whatever the others have done before, one of them is a better guess.
+  const auto ended_last_attempt = [&](const Worker& worker) {
+    return job.setbacks > 0 && worker.demerit_at == job.stopped_at;
+  };
+  using Key =
+      std::tuple<bool, bool, bool, bool, bool, bool, std::size_t, double, bool, bool, double>;
+  std::vector<std::pair<Key, Worker*>> keyed;
+  keyed.reserve(candidates.size());
+  for (Worker* const worker : candidates) {
+    const bool is_former = former.contains(worker->name());
+    keyed.emplace_back(
+        Key(ended_last_attempt(*worker), is_repeat_offender(cluster, *worker),
+            is_suspect(job, worker->name(), is_former), is_doubted(cluster, *worker),
+            is_slow(cluster, *worker), !is_former, worker->record.strikes.size(),
+            std::round(demerits_of(cluster, *worker)), worker->unfit_until > cluster.now,
+            !stands_by(cluster, *worker, job), slowness_of(cluster, *worker)),
+        worker);
+  }
+  std::stable_sort(keyed.begin(), keyed.end(), [](auto& a, auto& b) { return a.first < b.first; });
+  for (std::size_t i = 0; i < keyed.size(); ++i) candidates[i] = keyed[i].second;
+}
 
 const Layout* layout_for(const Cluster& cluster, Job& job, Index count) {
   const Layout* const last = job.next.attempt ? &job.next.attempt->layout : nullptr;

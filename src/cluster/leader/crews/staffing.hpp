@@ -12,6 +12,9 @@ struct Crew {
   bool only_catches_up = false;  // it stops as soon as every step shown is saved
 };
 
+// For the job's next attempt: sound workers before others, and of those its former members first.
+void sort_best_first(const Cluster& cluster, const Job& job, std::vector<Worker*>& candidates);
+
 // The planner's layout for `count` workers, or the job's last one if that has as many.
 const Layout* layout_for(const Cluster& cluster, Job& job, Index count);
 

@@ -266,8 +266,10 @@ void Round::drop_busy_workers() {
 Crew without_others_workers(Round& round, Job& job, Crew crew) {
   const Index had = std::max(job.next.attempt->layout.ranks(), job.spec().fewest);
   if (job.move || std::ssize(crew.workers) <= had) return crew;
-  Workers allowed = round.to_grow_on(job, {crew.workers.begin() + had, crew.workers.end()});
-  allowed.insert(allowed.begin(), crew.workers.begin(), crew.workers.begin() + had);
+  Workers best = crew.workers;
+  sort_best_first(round.cluster, job, best);
+  Workers allowed = round.to_grow_on(job, {best.begin() + had, best.end()});
+  allowed.insert(allowed.begin(), best.begin(), best.begin() + had);
   if (allowed.size() == crew.workers.size()) return crew;
   return choose_crew(round.cluster, job, allowed, job.spec().fewest).value_or(crew);
 }
