@@ -23,9 +23,11 @@ In seed 16 of a campaign at e5408839, a job took 12.9 s to run again after a cra
 been lost 3 s after every disk had been full, and the job was told to pause meanwhile. The machine was overloaded, which I blamed at first.
 But the job started half a second after the lost workers returned, so it had been waiting for them. Why it took no spare is not settled.
 
-Two of 380 new schedules of `QueueSchedules` fail, and neither is diagnosed.
+Two of 380 new schedules of `QueueSchedules` failed.
 
-- Seed 105002: a job was resized from five workers to six, past one that waited. Much later that one was resized to three, with two
-  workers idle, and did not get the sixth back.
-- Seed 302008: a worker was cut off from one peer, and 210 s later from another. Two jobs then took turns to start on that pair and fail,
-  for the 150 s of the cut, though a third worker was idle.
+- Seed 302008 was [a bug](../bugs/job-that-may-not-grow-keeps-its-cut-off-worker.md), and is fixed.
+- Seed 105002 still fails. A job was resized from five workers to six, while those that waited could not use the sixth. Much later one
+  of them was resized to three, with two workers idle, and did not get the sixth back. `Round::to_grow_on` judges only at the moment of
+  growth, which is all that the manual promises; the oracle asks for more, and was left as it is. Recording the growth as passing the
+  queue would stop the whole job for one worker. A cure needs a new kind of stop that shrinks a job, and its earlier count in the stored
+  record. `Standing.KnownIssueAJobThatGrewMakesWayOnceTheHeadAsksForFewer` is expected to fail, and shows that `resize` ends the wait.

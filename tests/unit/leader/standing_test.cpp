@@ -1,5 +1,6 @@
 // Who goes next, and who makes way, among jobs that never end by themselves.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "leader/running_job.hpp"
 #include "saving/copy_file.hpp"
@@ -243,6 +244,21 @@ TEST(Standing, AJobDoesNotGrowPastTheHeadWhileAnIdleWorkerIsDown) {
     world.ask("cancel", first);
     EXPECT_NO_THROW(world.run_until(head, "running", 30)) << seconds << " s";
   }
+}
+
+// Expected to fail. The head could not use the worker then, and it is not taken back.
+TEST(Standing, KnownIssueAJobThatGrewMakesWayOnceTheHeadAsksForFewer) {
+  Queue world(4);
+  const JobId grown = world.running(exactly(2), "bo");
+  const JobId head = world.queued(exactly(4));
+  world.ask("resize", grown, {{"workers", 3}, {"min_workers", 2}});
+  world.run_until([&] { return world.status(grown)["workers"] == 3; }, 30);
+  world.ask("resize", head, {{"workers", 2}, {"min_workers", 2}});
+  world.run_for(60);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(world.seen[head].state, "running"), "queued");
+
+  world.ask("resize", grown, {{"workers", 2}, {"min_workers", 2}});
+  world.run_until(head, "running", 30);
 }
 
 TEST(Standing, AJobDoesNotGrowOntoTheWorkersOfOneThatLostAMachine) {

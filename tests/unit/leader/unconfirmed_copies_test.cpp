@@ -1,4 +1,6 @@
 // Copies that do not count, but that may well be on their disks. Their holders are not forgotten.
+#include <gtest/gtest-spi.h>
+
 #include "leader/failing_repairs.hpp"
 #include "leader/output_oracle.hpp"
 #include "leader/weak_saves.hpp"
@@ -56,6 +58,28 @@ TEST(UnconfirmedCopies, RecordsStayUntilTheirJoinIsAsSafeAsAbsentWorkersMakeThem
   EXPECT_TRUE(world.store.kept.contains(part));
   for (Index number = 3; number < 8; ++number) world.machines.start(world.machine(number));
   world.run_until([&] { return !world.store.kept.contains(part); }, 200);
+}
+
+// Expected to fail. A copy that cannot be checked is presumed to exist until its worker is lost,
+// and a new leader begins that wait again.
+TEST(UnconfirmedCopies, KnownIssueALossIsShownInTimeThoughTheLeaderChanges) {
+  World world(4, 1);
+  const JobId job = world.submit(small_case(2, 20));
+  world.run_until(job, "finished", 30);
+  world.run_for(30);
+  fail_repairs(world);
+  const auto protection = [&] { return world.status(job)["protection"]["workers"]; };
+  for (const Index number : {0, 1, 2}) world.crash(world.machine(number));
+  Machine& brief = world.machine(3);
+  ASSERT_GT(std::erase_if(brief.disk, [](const CopyId& copy) { return copy.rank == Rank(0); }), 0U);
+  world.machines.start(brief);
+  world.run_until([&] { return world.leader().workers()[3]["pid"] == brief.info.pid; }, 10);
+  world.machines.stop(brief);
+  world.run_for(10);
+  world.replace_leader(1);
+  world.run_for(14.5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(protection(), -1), "Which is: 0");
+  world.run_until([&] { return protection() == -1; }, 10);
 }
 
 class FallbackDeletedForRoom : public WeakSaves {
