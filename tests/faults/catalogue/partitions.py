@@ -1,5 +1,7 @@
 """Nodes that cannot reach each other."""
 
+import contextlib
+
 from catalogue.entries import fault
 from injector import Injector
 
@@ -74,7 +76,9 @@ def workers_fail_while_coordinators_are_in_trouble(cluster: Injector) -> None:
 def coordinators_hang_and_are_reset(cluster: Injector) -> None:
     """They forget the calls that their kernels had taken, and the callers are not told."""
     coordinators = cluster.hosts.coordinators
-    with cluster.frozen(coordinators):
-        cluster.sleep(15, 20)  # for the workers to call again
-        with cluster.cut_off(coordinators), cluster.crashed(coordinators):
-            cluster.sleep(1, 2)
+    with contextlib.ExitStack() as reset:
+        with cluster.frozen(coordinators):
+            cluster.sleep(15, 20)  # for the workers to call again
+            reset.enter_context(cluster.cut_off(coordinators))
+            reset.enter_context(cluster.crashed(coordinators))
+        cluster.sleep(1, 2)
