@@ -1,5 +1,42 @@
 # Checking the release, and its newest promises, from outside
 
+## Verdicts on f80786ed
+
+A second model that wrote none of the code repeated the check after the last fixes, on ten cores of a busy machine. Four campaigns with seed 4701 recorded
+what clients sent and got during 31 faults. The later commits 4f16108b and 45ae3d4d change the leader, and were not tried.
+
+| Promise | Verdict |
+| --- | --- |
+| A saved step is safe, and a job resumes from the latest | Held |
+| The same layout gives the same bits | Held for 51 jobs, of which 29 were resumed. Five changed layout, and stayed within their tolerances |
+| Each step is reported once, and nothing without a quorum | Held |
+| With too few machines a job pauses, and new ones are refused | Held |
+| What a command has acknowledged holds | Held |
+| The times for recovery | Held |
+| A hang and reset of the coordinators costs no step | Held when that fault ran twice by itself. See also the failed campaign below |
+| What 0.3.0 stored goes on, and the package runs elsewhere with Debian's newest parts | Held |
+| S3, uploads by parts, pages, 400 joining workers, and large planes | Held |
+| Flipped bits do not get through | Held: of 80, 7 were caught and 73 had no effect |
+| Restored records drop only what was archived | Held on 80 workers with relays and three restored coordinators: with all up, with 62 holders off, and with output moved to 40 workers that were off. The job that was not archived exported the same bytes |
+| Fixed bugs stay fixed | 35 reproductions held, on lost data, wrong answers, restores, archives, spares and slow disks. Their controls were not run |
+
+**One campaign failed `only_lost_workers_cost_a_rollback`, and the check is wrong.** Every worker crashed, and the next fault kept the coordinators away for 27 s.
+Clients first saw the jobs' last steps 31 s after the crash. The check dates a step by its first showing, and looks only 10 s before that for a cause, so it missed
+the crash. It should look from the last status with an earlier step. It has not been changed, and CI does not use it.
+
+### Changed tests
+
+- `coordinators_hang_and_are_reset` now ends its logged pause at the crash. The logged crash and silence cover the rest of the outage.
+- `workers_join_at_once` logs the workers as disturbed only while all the coordinators are frozen anyway.
+- `coordinators_run_out_of_room` asserts as much as before, but no longer fills those disks straight after a crash. No fault aims at that case now.
+- `IsNotWhatHasMerelyVanishedFromEveryDisk` reverses its old expectation, to the one that keeps data. Other tests still require that archived output goes.
+- `test_a_backup_exports_a_job_that_has_been_archived_since` now requires an empty list, as before, but allows 120 s for it in place of 3 s. Its case with a lost disk must now pass.
+
+Not tried: more than 400 workers, Amazon's own S3, slabs over 64 MiB, flips in large pencils or with several threads, a host without memory for a takeover,
+and receipts on a full disk or beyond the 256 that a worker keeps.
+
+## The earlier check, mostly on 2c11bbd1
+
 A model that wrote none of the code tried these on real processes on one busy machine, with four cores. Each ran once or twice, so a rare fault could have been missed.
 
 | Promise | Trial | Outcome |
