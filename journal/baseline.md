@@ -46,7 +46,7 @@ Wrong guesses in those first contracts:
 
 ## The fixes after 0.2.0
 
-[Performance](../docs/performance.md#on-one-machine) has the second of two comparisons with 78634f5, at afad54b. The first, at 14d9cbb,
+[earlier-figures.md](earlier-figures.md#on-one-machine) has the second of two comparisons with 78634f5, at afad54b. The first, at 14d9cbb,
 was on a machine whose speed wandered twofold. There 200 steps of the same case took 16.5, 20.6 and 10.6 s before and 16.2, 17.0 and
 9.2 s after, and with a save every 10 steps 18.1, 18.1 and 10.8 s before and 15.8, 12.5 and 9.2 s after. A rank in mixed precision sent
 515 kB a step before, and 622 kB after.

@@ -143,7 +143,7 @@ gives each part of a pause for the median rank and the slowest, so the next cras
 
 ## On 400 real machines
 
-Three mixed jobs of 80 to 200 s, with 18 spares; [performance.md](../docs/performance.md#saving-moving-and-recovery) has the figures.
+Three mixed jobs of 80 to 200 s, with 18 spares; [earlier-figures.md](earlier-figures.md#saving-moving-and-recovery) has the figures.
 
 - **Moving sound but slow machines gained 15%,** from 350 ms a step over the first minute to 300 over the next. That is one job, and over the 5% below which the rule was to go. So it stays.
 - **The gain does not last.** The next job began on the machines that were known to be fastest, and took 322 ms. Within two minutes the rule wanted to replace eleven more, for 21%.

@@ -37,6 +37,14 @@ A step still waits for its slowest machine, which is busy for 2.5 times as long 
 PowerLLEL's best layout on 48 machines was 48 x 1, at 2.46 s, against 2.75 for 12 x 4 and 2.81 for 6 x 8, once each. Its runs timed six steps, and `baseline`'s six to nine.
 On eight cores 2 x 4 beat 8 x 1. Their longest steps were not sought again, since neither code has changed.
 
+On those 48 machines 0.4.0 only regains, in double, [what 0.2.0 made](earlier-figures.md). 0.3.0's dt there is 0.0075, where the manual had 0.2.0's 0.0087.
+
+## One machine
+
+The target of 1.5 is missed there too: 1.25 to 1.40, from a dt that is 1.30 times as long. `demo` makes 1.44. Two shipped cases are up to 9% slower in their first
+steps, where dt has yet to lengthen; whole runs of them were not timed. The time to the first row fell from 2.31 to 1.47 s from a `synthetic` start, and rose from 0.69 to 0.75
+from a save. Both were to be halved. The three runs with 1,000 simulated workers shared the machine, with ten cores each.
+
 ## 9,920 real workers again
 
 Twenty on each machine, with one core for each coordinator. Each event happened once.
