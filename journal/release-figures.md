@@ -41,7 +41,7 @@ On those 48 machines 0.4.0 only regains, in double, [what 0.2.0 made](earlier-fi
 
 ## One machine
 
-The target of 1.5 is missed there too: 1.25 to 1.40, from a dt that is 1.30 times as long. `demo` makes 1.44. Two shipped cases are up to 9% slower in their first
+The target of 1.5 is missed on one machine too: 1.25 to 1.40, from a dt that is 1.30 times as long. `demo` makes 1.44. Two shipped cases are up to 9% slower in their first
 steps, where dt has yet to lengthen; whole runs of them were not timed. The time to the first row fell from 2.31 to 1.47 s from a `synthetic` start, and rose from 0.69 to 0.75
 from a save. Both were to be halved. The three runs with 1,000 simulated workers shared the machine, with ten cores each.
 
