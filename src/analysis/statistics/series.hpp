@@ -1,7 +1,6 @@
 // One number's history over the windows of a run: when it became steady, and whether it has.
 #pragma once
 
-#include <span>
 #include <vector>
 
 #include "grid/box.hpp"
@@ -13,7 +12,7 @@ inline constexpr double kSteady = 1e-4;
 
 // Its mean in each window that has samples. A change far below `scale` never counts.
 struct Series {
-  std::span<const double> weights;
+  std::vector<double> weights;
   std::vector<double> values;
 
   Index size() const { return std::ssize(values); }

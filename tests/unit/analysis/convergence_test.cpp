@@ -8,6 +8,7 @@
 #include <random>
 
 #include "analysis/observed_run.hpp"
+#include "analysis/statistics/course.hpp"
 #include "case/case_file.hpp"
 
 namespace millrace {
@@ -148,6 +149,15 @@ TEST(Convergence, ATransientIsLeftOutUnlessTheCaseGivesAStart) {
   EXPECT_NEAR(found.transient_end.value() * kFriction, 6, 2);
   settings.statistics.start_time = 0;
   EXPECT_EQ(verdict_on(settings, 40, burst).total.samples, 400);
+}
+
+TEST(Convergence, ASeriesOutlivesTheCourseThatItCameFrom) {
+  const std::vector<WindowTotals> totals{{.vv = 2}, {.vv = 10}};
+  Course course(channel(), {3, 1}, totals);
+  const Series kept = course.vv;
+  const Course other(channel(), {1, 3}, totals);
+  course = other;
+  EXPECT_EQ(kept.mean({0, 2}), 2);
 }
 
 TEST(Convergence, ASlowTrendIsNeverConverged) {
