@@ -20,6 +20,15 @@ Bytes Place::read_whole(const std::string& name) const {
   return whole;
 }
 
+Bytes Place::write_if_absent(const std::string& name, ByteView contents) const {
+  try {
+    return read_whole(name);
+  } catch (const NoSuchFile&) {
+    write_new(name, contents);
+  }
+  return read_whole(name);
+}
+
 Payload Place::payload(std::string name) const {
   return [this, name = std::move(name)](const auto& add) {
     constexpr Index kRunBytes = 8 << 20;

@@ -60,8 +60,15 @@ class Place {
 
   void write_whole(const std::string& name, ByteView contents) const;
   Bytes read_whole(const std::string& name) const;
+  // Writes a small file unless one has that name, and returns what the file then holds. Of several
+  // writers at once, all get the same, unless the place has no conditional write.
+  Bytes write_if_absent(const std::string& name, ByteView contents) const;
   // Valid while this object is.
   Payload payload(std::string name) const;
+
+ private:
+  // Does nothing if the file exists.
+  virtual void write_new(const std::string& name, ByteView contents) const = 0;
 };
 
 }  // namespace millrace::inline places

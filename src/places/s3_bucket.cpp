@@ -63,6 +63,7 @@ Headers headers_for(const S3Request& request, const S3Settings& settings) {
     add("Content-MD5: " + std::string(text.begin(), text.begin() + letters));
   }
   if (request.body) add("Content-Type: application/octet-stream");
+  if (request.only_if_absent) add("If-None-Match: *");
   if (!settings.session_token.empty()) add("x-amz-security-token: " + settings.session_token);
   return headers;
 }
@@ -70,18 +71,22 @@ Headers headers_for(const S3Request& request, const S3Settings& settings) {
 // Only the code is taken from an error's body, since the rest may repeat the credentials.
 std::string error_in(const S3Request& request, const S3Response& response) {
   const bool is_success = response.status / 100 == 2;
-  // The end of an upload in parts can fail after its status has been sent.
-  if (is_success && std::string_view(request.method) != "POST") return "";
-  const std::string code = parse_xml(response.body).get("Error.Code", "");
-  if (!code.empty()) return printable(code.substr(0, 64));
-  return is_success ? "" : fmt::format("HTTP status {}", response.status);
+  if (is_success && request.result == nullptr) return "";
+  // The end of an upload in parts can fail, or be cut off, after its status has been sent.
+  const XmlTree answer = parse_xml(response.body);
+  if (const std::string code = answer.get("Error.Code", ""); !code.empty())
+    return printable(code.substr(0, 64));
+  if (!is_success) return fmt::format("HTTP status {}", response.status);
+  return answer.get_child_optional(request.result) ? "" : kNotS3;
 }
 
 int tries_for(const S3Response& response) {
   if (response.error.empty()) return 1;
   if (response.error == "SlowDown" || response.status == 429) return kMostTriesWhenBusy;
   const bool is_refusal = response.status / 100 == 3 || response.status / 100 == 4;
-  return is_refusal && response.error != "RequestTimeout" ? 1 : kMostTries;
+  const bool may_pass =
+      response.error == "RequestTimeout" || response.error == "ConditionalRequestConflict";
+  return is_refusal && !may_pass ? 1 : kMostTries;
 }
 
 // One try of a request.

@@ -7,12 +7,16 @@
 
 namespace millrace::inline places {
 
+inline constexpr const char* kNotS3 = "the answer is not an S3 server's";
+
 struct S3Request {
   const char* method = "GET";
   std::string key;                           // empty for the bucket itself
   std::map<std::string, std::string> query;  // libcurl signs these in the order that it gets them
   std::optional<ByteView> body;
   std::string range;  // as in "0-99"
+  bool only_if_absent = false;
+  const char* result = nullptr;  // an element without which the answer is no success
 };
 
 struct S3Response {

@@ -30,10 +30,14 @@ class S3Place final : public Place {
   void write(const std::string& name, Index bytes, const Payload& contents) const override {
     if (bytes <= s3_part_bytes(bytes))
       return for_each_part(contents, bytes, s3_part_bytes(bytes), [&](const Bytes& whole) {
-        require("write", name, {.method = "PUT", .key = prefix_ + name, .body = whole});
+        require_receipt(name, whole, bucket_.send({"PUT", prefix_ + name, {}, whole}));
       });
-    const S3Response begun =
-        require("write", name, {"POST", prefix_ + name, {{"uploads", ""}}, ByteView()});
+    const S3Response begun = require("write", name,
+                                     {.method = "POST",
+                                      .key = prefix_ + name,
+                                      .query = {{"uploads", ""}},
+                                      .body = ByteView(),
+                                      .result = "InitiateMultipartUploadResult.UploadId"});
     const auto upload =
         parse_xml(begun.body).get<std::string>("InitiateMultipartUploadResult.UploadId");
     try {
@@ -48,26 +52,16 @@ class S3Place final : public Place {
     S3Response response = bucket_.send(
         {.key = prefix_ + name, .range = fmt::format("{}-{}", offset, offset + bytes - 1)});
     if (response.status == 416) return {};  // the file ends before `offset`
-    if (response.error == "NoSuchKey") fail<NoSuchFile>("{}{} is missing", address_, name);
+    // S3 admits that a key is missing only to those who may list the whole bucket.
+    if (response.error == "NoSuchKey" ||
+        (response.error == "AccessDenied" && !list_from(name).contains(name)))
+      fail<NoSuchFile>("{}{} is missing", address_, name);
     if (response.status == 200 && offset > 0) response.error = "the server ignores ranges";
     require_success("read", name, response);
     return std::move(response.body);
   }
 
-  FileSizes list() const override {
-    FileSizes files;
-    for (S3Request request{.query = {{"list-type", "2"}, {"prefix", prefix_}}};;) {
-      const XmlTree answer = parse_xml(require("list", "", request).body);
-      const auto page = answer.get_child_optional("ListBucketResult");
-      if (!page) fail("cannot list {}: the answer is not an S3 server's", address_);
-      for (const auto& [tag, entry] : *page)
-        if (const std::string key = entry.get("Key", "");
-            tag == "Contents" && key.starts_with(prefix_) && !key.ends_with('/'))
-          files[key.substr(prefix_.size())] = entry.get<Index>("Size");
-      if (!page->get("IsTruncated", false)) return files;
-      request.query["continuation-token"] = page->get<std::string>("NextContinuationToken");
-    }
-  }
+  FileSizes list() const override { return list_from(""); }
 
   void remove(const std::string& name) const override {
     const S3Response response = bucket_.send({"DELETE", prefix_ + name});
@@ -75,6 +69,38 @@ class S3Place final : public Place {
   }
 
  private:
+  void write_new(const std::string& name, ByteView contents) const override {
+    const S3Response response = bucket_.send(
+        {.method = "PUT", .key = prefix_ + name, .body = contents, .only_if_absent = true});
+    if (response.status == 501) return write_whole(name, contents);  // it knows no conditions
+    if (response.status != 412) require_receipt(name, contents, response);
+  }
+
+  // S3's receipt is an ETag and no body. Any web server may say 200, and a proxy may drop the ETag.
+  void require_receipt(const std::string& name, ByteView sent, const S3Response& response) const {
+    require_success("write", name, response);
+    if (response.status == 200 && !response.etag.empty() && response.body.empty()) return;
+    if (!std::ranges::equal(read_whole(name), sent))
+      fail("cannot write {}{}: {}", address_, name, kNotS3);
+  }
+
+  // The files whose names begin so.
+  FileSizes list_from(const std::string& start) const {
+    FileSizes files;
+    for (S3Request request{.query = {{"list-type", "2"}, {"prefix", prefix_ + start}},
+                   .result = "ListBucketResult"};
+         ;) {
+      const XmlTree answer = parse_xml(require("list", start, request).body);
+      const XmlTree& page = answer.get_child(request.result);
+      for (const auto& [tag, entry] : page)
+        if (const std::string key = entry.get("Key", "");
+            tag == "Contents" && key.starts_with(prefix_) && !key.ends_with('/'))
+          files[key.substr(prefix_.size())] = entry.get<Index>("Size");
+      if (!page.get("IsTruncated", false)) return files;
+      request.query["continuation-token"] = page.get<std::string>("NextContinuationToken");
+    }
+  }
+
   void write_parts(const std::string& name, const std::string& upload, Index bytes,
                    const Payload& contents) const {
     XmlTree list;
@@ -90,7 +116,12 @@ class S3Place final : public Place {
     });
     std::ostringstream text;
     boost::property_tree::write_xml(text, list);
-    require("write", name, {"POST", prefix_ + name, {{"uploadId", upload}}, bytes_of(text.view())});
+    require("write", name,
+            {.method = "POST",
+             .key = prefix_ + name,
+             .query = {{"uploadId", upload}},
+             .body = bytes_of(text.view()),
+             .result = "CompleteMultipartUploadResult"});
   }
 
   S3Response require(const char* verb, const std::string& name, const S3Request& request) const {
