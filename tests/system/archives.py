@@ -17,6 +17,7 @@ from cluster import Cluster, millrace
 
 STORED = Path(__file__).parent / "stored"
 STUDIES = STORED / "studies"
+SITES = STORED / "sites"
 INTERRUPTED = STORED / "interrupted"
 LEFT_OUT = "coordinator.key", "coordinator.pem", "administrator.sha256", "logs", "etcd.log"
 GRID = {"size": [6.283, 2.0, 3.142], "cells": [12, 16, 8], "stretch": 1.8}

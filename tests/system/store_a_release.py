@@ -8,16 +8,21 @@ It writes these archives, or else all of them:
 - `queue`, as stored/NAME.tar.xz, has a cluster with plain jobs in each state.
 - `study`, as stored/studies/NAME.tar.xz, has one job with every kind of array, row and record, in
   every form that a user can keep: saved in fragments, exported, archived, packed and half unpacked.
+- `site`, as stored/sites/NAME.tar.xz, has a farm under a gusty wind and a flow over mapped ground,
+  with local averages, boxes, joined records, a receipt, and kept copies.
 - Those of interruptions.py, in stored/interrupted/NAME/, have clusters that were stopped in the
   middle of something.
 
-test_stored_data.py opens the first two, and test_stored_interruptions.py the rest.
+test_stored_data.py opens the first three, and test_stored_interruptions.py the rest.
 """
 
 import subprocess
 import sys
 
-from archives import GRID, INTERRUPTED, STORED, STUDIES, new_cluster, write_archive
+import h5py
+import numpy as np
+
+from archives import GRID, INTERRUPTED, SITES, STORED, STUDIES, new_cluster, write_archive
 from cluster import BINARY, Cluster, is_first_release, millrace, wait_until, write_case
 from interruptions import SCENES
 
@@ -76,6 +81,42 @@ def store_study(folder):
     cluster.command("unpack", folder / "pack", "--part", "2/2")
 
 
+def write_site_cases(folder):
+    random = np.random.default_rng(1)
+    with h5py.File(folder / "forces.h5", "w") as file:
+        file.update(quadratic_drag=random.random((4, 4)), source=random.random((4, 4)))
+    with h5py.File(folder / "ground.h5", "w") as file:
+        file.update(height=np.kron([[0.1, 0.3], [0.2, 0.0]], np.ones((4, 4))))
+    common = {
+        "grid": {"size": [2.0, 2.0, 2.0], "cells": [16, 16, 16], "stretch": 0.0},
+        "time": {"steps": 80, "dt": 0.01}, "resources": {"layout": [2, 1]},
+        "checkpoint": {"every_steps": 2},
+        "statistics": {"every_steps": 2, "start_time": 0.0,
+                       "averages": [{"keep": ["x"]}, {"phases": 4, "period": 0.2}]},
+        "output": {"snapshot_times": [0.3, 0.6], "probes": [[1.0, -0.5, 0.5]],
+                   "boxes": [{"x": [0.0, 1.0], "stride": 2, "every_time": 0.1,
+                              "variables": ["u", "q_criterion"]}]}}
+    yield write_case(
+        folder / "farm.toml", **common, scalars=[{"name": "dust", "prandtl": 1.0}],
+        flow={"viscosity": 0.002, "bulk_velocity": [[0.0, 1.0], [0.5, 1.2]],
+              "pulsation": {"amplitude": 0.01, "period": 0.2}},
+        turbines=[{"position": [0.5, 0.0, 1.0], "diameter": 0.8, "thrust_coefficient": 1.33}],
+        forces=[{"path": "forces.h5", "factor": [[0.0, 0.0], [0.5, 1.0]]}])
+    yield write_case(folder / "ground.toml", **common, flow={"re_bulk": 500},
+                     surface={"path": "ground.h5"})
+
+
+def store_site(folder):
+    """exported/JOB has each job's results. Job 2's output has since been archived."""
+    cluster = new_cluster(folder, workers=2).up()
+    cluster.command("cluster", "keep", folder / "kept")
+    for path in write_site_cases(folder):
+        job = cluster.submit(path)
+        cluster.wait_for(job, lambda status: (status["kept"] or {}).get("step") == 80)
+        cluster.export(job, folder / "exported" / job)
+    cluster.command("archive", 2, "--out", folder / "archive")
+
+
 def store_queue(folder):
     cluster = finished_run(folder, write_run_case, workers=4)
     # Job 2 is paused, and its rows have moved out of etcd into a file.
@@ -105,7 +146,8 @@ def store_queue(folder):
 if __name__ == "__main__":
     name, *wanted = sys.argv[1:]
     archives = {"queue": (store_queue, STORED / f"{name}.tar.xz"),
-                "study": (store_study, STUDIES / f"{name}.tar.xz")}
+                "study": (store_study, STUDIES / f"{name}.tar.xz"),
+                "site": (store_site, SITES / f"{name}.tar.xz")}
     for scene, store in SCENES.items():
         archives[scene] = store, INTERRUPTED / name / f"{scene}.tar.xz"
     for each in wanted or archives:
