@@ -38,6 +38,8 @@ class GrowingFile {
   void abandon();
   // Ends it without touching the file, which may be another command's by now.
   void leave() { has_ended_ = true; }
+  // Once it has ended.
+  void close() { const File closed = std::move(file_); }
 
  private:
   struct Change {

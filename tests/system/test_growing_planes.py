@@ -188,6 +188,33 @@ def test_a_writer_that_takes_no_lock_spoils_no_record(archive, frozen, change):
     assert process.returncode != 0 and "another program changed" in process.said
 
 
+@pytest.mark.parametrize("stays_open", [False, True])
+def test_a_writer_that_comes_during_the_commit_spoils_no_record(
+        archive, frozen, library, stays_open):
+    def is_committing_at(write):
+        archive.reset()
+        archive.go_on(status=-signal.SIGKILL, env={
+            **os.environ, "LD_PRELOAD": killer, "KILL_AT": str(write)})
+        return b"offset" in archive.path.with_name(".x_1.h5.growing").read_bytes()
+
+    killer = library("kill_in_a_plane")
+    write = next(filter(is_committing_at, itertools.count(1)))
+    archive.reset()
+    with frozen(write) as process:
+        file = h5py.File(archive.path, "r+", locking=False)
+        file["mask"] = np.ones(50_000)
+        if not stays_open:
+            file.close()
+    file.close()
+    assert process.returncode == 0 and archive.is_whole()
+    assert "opened it for writing" in process.said
+
+
+def test_a_plane_that_other_machines_may_write_to_is_replaced(archive, library):
+    archive.go_on(env={**os.environ, "LD_PRELOAD": library("shared_disk")})
+    assert archive.is_whole() and archive.was_copied()
+
+
 def test_a_variable_that_was_cut_short_is_not_filled_with_zeros(archive):
     with h5py.File(archive.path, "r+") as file:
         file["v"].resize(FIRST - 3, axis=0)

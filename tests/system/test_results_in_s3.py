@@ -1,10 +1,14 @@
 """`export` and `archive`, into a real S3 server."""
 
+import json
+import shutil
+import threading
+
 import numpy as np
 import pytest
 import xarray as xr
 
-from cluster import millrace
+from cluster import background, millrace, wait_until
 from s3_server import running_s3_server
 
 TABLES = {
@@ -96,3 +100,148 @@ def test_an_archive_lets_go_only_of_what_the_bucket_has(server, cluster, tmp_pat
         first, second = (xr.load_dataset(path) for path in sorted(copy.glob(f"records/*/{name}")))
         joined = xr.concat([first, second], "time").drop_duplicates("time")
         assert np.array_equal(joined.u, xr.load_dataset(local / name).u)
+
+
+def extend(cluster, steps):
+    cluster.command("extend", 1, "--steps", steps)
+    cluster.wait_for(1, lambda now: now["saved_step"] == steps and now["state"] == "finished")
+
+
+def hold_up(server, request):
+    """Gives two events: that such a request has come, and that it may pass."""
+    has_come, may_pass = threading.Event(), threading.Event()
+
+    def holds_up(data):
+        if not data.startswith(b"PUT ") or request not in data.partition(b"\r\n")[0]:
+            return False
+        has_come.set()
+        return not may_pass.is_set()
+
+    server.holds_up = holds_up
+    return has_come, may_pass
+
+
+def spoil(server, name):
+    """Requests for such a file no longer match their signatures."""
+    server.changed = lambda data: (
+        data.replace(name, name.upper(), 1) if data.startswith(b"PUT ") else data)
+
+
+def results_in(server, prefix):
+    return {name: server.send("GET", f"{prefix}/{name}") for name in server.names_in(prefix)
+            if "/." not in f"/{name}"}
+
+
+def test_an_archive_refuses_the_prefix_of_another_clusters_job(server, cluster):
+    submitted = cluster.status(1)["submitted"]
+    mark = {"format": 1, "job": "1", "submitted": submitted + 1e-3}
+    server.send("PUT", f"bucket/two/job-1-{submitted:.0f}/.millrace-job", json.dumps(mark).encode())
+    assert "a job of another cluster" in cluster.command(
+        "archive", 1, "--out", "s3://bucket/two", env=server.environment(), status=2).stderr
+    assert cluster.status(1)["snapshots"] == [10, 20] and not results_in(server, "bucket/two")
+
+
+@pytest.mark.parametrize("prefix", ["noted", "unnoted"])
+def test_an_archive_overwrites_nothing_of_a_flow_that_was_given_up(
+        server, cluster, tmp_path, prefix):
+    words = "archive", 1, "--out", f"s3://bucket/{prefix}"
+    cluster.down()
+    shutil.copytree(cluster.folder, tmp_path / "backup")
+    extend(cluster.up(), 40)
+    cluster.command(*words, env=server.environment())
+    given_up = results_in(server, f"bucket/{prefix}")
+    for name in server.names_in(f"bucket/{prefix}"):
+        if prefix == "unnoted" and ("history" in name or ".turns" in name):  # as 0.4.0 left it
+            server.send("DELETE", f"bucket/{prefix}/{name}")
+    cluster.down()
+    shutil.rmtree(cluster.folder)
+    shutil.move(tmp_path / "backup", cluster.folder)
+    cluster.up().command("resize", 1, "--workers", 1, "--min-workers", 1)
+    extend(cluster, 40)
+    done = cluster.command(*words, env=server.environment(), status=None)
+    assert set(given_up.values()) <= set(results_in(server, f"bucket/{prefix}").values())
+    assert "has been put back" in done.stderr if prefix == "noted" else done.returncode == 0
+
+
+def test_a_batch_takes_the_place_of_those_that_it_repeats(server, cluster, tmp_path):
+    words = "archive", 1, "--out", "s3://bucket/again"
+    cluster.command(*words, "--keep", env=server.environment())
+    extend(cluster, 30)
+    cluster.command(*words, env=server.environment())
+    (plane,) = fetch(server, "bucket/again", tmp_path / "copy").rglob("y_1.h5")
+    assert list(xr.load_dataset(plane).step) == list(range(2, 31, 2))
+
+
+def test_records_that_are_joined_while_a_batch_is_sent_are_not_sent_again(
+        server, cluster, tmp_path):
+    has_come, may_pass = hold_up(server, b"/records/")
+    cluster.command("amend", 1, "--set", "checkpoint.every_steps=20", "--set", "time.steps=1000000",
+                    "--set", "output.snapshot_interval=10000")
+    cluster.command("pause", 1)
+    with background("archive", 1, "--out", "s3://bucket/joined", "--cluster", cluster.folder,
+                    env=server.environment()) as archive:
+        wait_until(has_come.is_set)
+        cluster.command("resume", 1)
+        # A second join begins only once the first has taken its parts' place.
+        wait_until(lambda: len({path.name for path in cluster.folder.glob(
+            "nodes/*/storage/records-1-??????????*-*")}) > 1)
+        cluster.command("pause", 1)
+        cluster.command("cancel", 1)
+        may_pass.set()
+        assert archive.wait(120) == 0
+    planes = sorted(fetch(server, "bucket/joined", tmp_path / "copy").rglob("y_1.h5"))
+    steps = [step for plane in planes for step in xr.load_dataset(plane).step.values]
+    assert steps == list(range(2, cluster.status(1)["saved_step"] + 1, 2))
+
+
+@pytest.mark.parametrize("command", ["export", "archive"])
+@pytest.mark.parametrize("staging", [".", "elsewhere"])
+def test_a_second_writer_is_refused_and_the_first_goes_on(
+        server, cluster, without_locks, command, staging):
+    words = command, 1, "--out", f"s3://bucket/{command}-{len(staging)}"
+    environment = without_locks() | server.environment()
+    has_come, may_pass = hold_up(server, b"/snapshots/")
+    with background(*words, "--cluster", cluster.folder, env=environment) as first:
+        wait_until(has_come.is_set)
+        assert "another command is writing" in cluster.command(
+            *words, "--staging", staging, env=environment, status=2, timeout=25).stderr
+        may_pass.set()
+        assert first.wait(120) == 0
+
+
+def test_of_two_jobs_exports_that_find_a_prefix_empty_one_gets_it(server, cluster, tmp_path):
+    cluster.wait_for(cluster.submit(tmp_path / "case.toml"))
+    words = "--out", "s3://bucket/race", "--cluster", cluster.folder, "--staging"
+    claims = set()
+
+    def waits_for_the_other(data):
+        if data.startswith(b"PUT /bucket/race/.millrace-job"):
+            claims.add(threading.get_ident())
+            return len(claims) < 2
+
+    server.holds_up = waits_for_the_other
+    with background("export", 1, *words, "one", env=server.environment()) as one, \
+            background("export", 2, *words, "other", env=server.environment()) as other:
+        assert {one.wait(120), other.wait(120)} == {0, 2}
+
+
+def test_an_export_sets_aside_what_an_interrupted_one_left(server, cluster, tmp_path):
+    words = "export", 1, "--out", "s3://bucket/stale"
+    spoil(server, b"/summary.json")
+    cluster.command(*words, env=server.environment(), status=1)
+    server.mend()
+    extend(cluster, 30)
+    cluster.command(*words, "--no-fields", env=server.environment())
+    names = set(results_in(server, "bucket/stale"))
+    assert {name for name in names if not name.startswith("earlier/")} == {
+        str(name) for name in visible_files(cluster.export(1, tmp_path / "out", "--no-fields"))}
+    assert "earlier/final.h5" in names
+
+
+def test_an_archive_stages_no_more_snapshots_once_one_cannot_be_sent(server, cluster, tmp_path):
+    staged = set()
+    spoil(server, b"/snapshots/")
+    server.holds_up = lambda data: b"/snapshots/" in data and staged.update(
+        tmp_path.glob("millrace-staging-*/files/snapshots/step_*.h5"))
+    cluster.command("archive", 1, "--out", "s3://bucket/away", env=server.environment(), status=1)
+    assert len(staged) == 1

@@ -7,7 +7,9 @@
 #include "cli/commands.hpp"
 #include "cli/jobs/output_folder.hpp"
 #include "cli/jobs/progress.hpp"
+#include "cli/jobs/record_batches.hpp"
 #include "cli/jobs/s3_output.hpp"
+#include "cli/text.hpp"
 #include "cluster/client/held_job.hpp"
 #include "cluster/client/row_stream.hpp"
 #include "cluster/client/snapshot_drain.hpp"
@@ -27,39 +29,72 @@ struct ArchiveOptions {
 };
 
 // Where one job's files are written, and where they end up.
-struct Archive {
-  Archive(const Destination& to, const std::string& name)
-      : folder(Path(to.out) / name), address(folder) {
-    if (!to.is_in_s3()) return;
-    address = place_address(to.out) + "/" + name;
-    folder = s3.emplace(address, to.staging, "archive").folder();
+class Archive {
+ public:
+  // Job numbers repeat between clusters, and an archive may hold the only copy of a snapshot.
+  Archive(const ArchiveOptions& options, Json status)
+      : user(folder_user(FolderUser::Command::archive, options.job, [] {})),
+        first_(std::move(status)) {
+    user.moves = !options.keep;
+    const std::string name = fmt::format("job-{}-{:.0f}", first_.at("job").get<std::string>(),
+                                         first_.at("submitted").get<double>());
+    if (options.to.is_in_s3())
+      s3.emplace(place_address(options.to.out) + "/" + name, options.to.staging, first_,
+                 std::nullopt);
+    folder = s3 ? s3->folder() : Path(options.to.out) / name;
+    address = s3 ? s3->address() : folder.string();
+    create_output_folder(folder);
+    following_ = follow_into(folder, user);
+    claim_output_folder(folder, first_, user, Unmarked::adopt);
   }
 
+  // Throws unless the output of the job with that status belongs here.
+  void require_fit(const Json& status) const {
+    following_->require_held();
+    require_same_job(first_, status);
+    if (s3) s3->require_same_flow(status);
+  }
+
+  // Has the cluster let go of `what`, which was read in the attempt of that date. Throws Superseded
+  // if the job has been put back since.
+  void release(Client& client, Json what, double attempt_date) const {
+    if (!user.moves) return;
+    following_->require_held();
+    what["attempt_date"] = attempt_date;
+    client.post(job_path(user.job) + "/forget", what);
+  }
+
+  FolderUser user;
   Path folder;
   std::string address;
   std::optional<S3Output> s3;
+
+ private:
+  Json first_;
+  std::unique_ptr<PathLock> following_;
 };
+
+double attempt_date_in(const Json& status) { return status.at("history").back().at("date"); }
 
 // Each addition to the records' files has a fixed cost. So the longer that takes, the less
 // often it is done.
 class RecordsDrain {
  public:
-  RecordsDrain(Client& client, const ArchiveOptions& options, const Archive& archive,
-               FolderUser user)
-      : client_(client), options_(options), archive_(archive), user_(std::move(user)) {}
+  RecordsDrain(Client& client, Archive& archive) : client_(client), archive_(archive) {}
 
   void catch_up(Step saved, bool is_last) {
     constexpr double kRestToWork = 4;
     const double began = monotonic_seconds();
-    if (saved == looked_at_ || (began < due_ && !is_last)) return;
-    if (archive_.s3 && options_.keep && !is_last) return;  // each batch would repeat the last
-    HeldJob job(client_, options_.job);
+    // With --keep, S3 gets one batch, at the end.
+    if (!is_last && (saved == looked_at_ || began < due_ || (archive_.s3 && !archive_.user.moves)))
+      return;
+    HeldJob job(client_, archive_.user.job);
+    archive_.require_fit(job.status());
     if (const std::vector<DatasetId> records = job.records(); !records.empty()) {
-      const ProbeSets probes = archive_.s3 ? send(job) : write(job, archive_.folder);
       const Step last = records.back().step;
-      if (!options_.keep)
-        client_.post(job_path(options_.job) + "/forget",
-                     {{"records_to", last}, {"probes", probes}});
+      const ProbeSets probes = archive_.s3 ? send(job, last) : write(job, archive_.folder);
+      archive_.release(client_, {{"records_to", last}, {"probes", probes}},
+                       attempt_date_in(job.status()));
       fmt::print("The planes and probes up to step {} are in {}\n", last, archive_.address);
       std::fflush(stdout);
     }
@@ -69,27 +104,24 @@ class RecordsDrain {
 
  private:
   ProbeSets write(HeldJob& job, const Path& folder) const {
-    const FolderLock lock(folder, user_);
+    const FolderLock lock(folder, archive_.user);
     write_breaks_csv(breaks_in(job.status()), folder);
-    return export_records(job, lock);
+    return export_records(job, lock, sent_to_);
   }
 
-  // A file in S3 cannot grow, so each batch has a folder of its own.
-  ProbeSets send(HeldJob& job) const {
-    const Path batches = archive_.folder / "records";
-    const Path batch = batches / fmt::format("saves_{:09}_{:09}", job.records().front().step.value,
-                                             job.records().back().step.value);
-    std::filesystem::remove_all(batches);
-    create_folders(batch);
-    ProbeSets probes = write(job, batch);
-    archive_.s3->send(batch);
-    return probes;
+  ProbeSets send(HeldJob& job, Step last) {
+    if (last <= sent_to_) return sent_probes_;
+    archive_.s3->note(last, job.status());
+    send_batch(*archive_.s3, last, [&](const Path& batch) { sent_probes_ = write(job, batch); });
+    sent_to_ = last;
+    return sent_probes_;
   }
 
   Client& client_;
-  const ArchiveOptions& options_;
-  const Archive& archive_;
-  FolderUser user_;
+  Archive& archive_;
+  // The cluster may still list what was sent, having joined it with later records meanwhile.
+  std::optional<Step> sent_to_;
+  ProbeSets sent_probes_;
   Step looked_at_;
   double due_ = 0;
 };
@@ -98,74 +130,80 @@ class RecordsDrain {
 // longer than writing a small snapshot. So those that come in quick succession go together.
 class SnapshotRelease {
  public:
-  SnapshotRelease(const Client& client, const ArchiveOptions& options, const Archive& archive)
-      : clients_(client), options_(options), archive_(archive) {}
+  SnapshotRelease(const Client& client, Archive& archive) : clients_(client), archive_(archive) {}
 
-  void add(Step step) {
-    if (archive_.s3) archive_.s3->send(archive_.folder / "snapshots");
-    // It comes again if its flush failed.
-    if (std::ranges::count(written_, step) == 0) written_.push_back(step);
+  void add(Step step, const Json& status) {
+    if (archive_.s3) {
+      archive_.s3->note(step, status);
+      archive_.s3->send(archive_.folder / "snapshots");
+    }
+    written_[step] = attempt_date_in(status);
     if (monotonic_seconds() >= due_) flush();
   }
 
   void flush() {
     constexpr Index kLanes = 16;
     constexpr double kGatheringSeconds = 0.5;
-    if (!options_.keep)
-      for_each_in_lanes(0, std::ssize(written_), kLanes, [&](Index number) {
-        clients_.persist([&](Client& client) {
-          client.post(job_path(options_.job) + "/forget", {{"step", written_[number]}});
-        });
-      });
-    for (const Step step : std::exchange(written_, {}))
+    const std::vector<std::pair<Step, double>> written(written_.begin(), written_.end());
+    for_each_in_lanes(0, std::ssize(written), kLanes, [&](Index number) {
+      release(written[number].first, written[number].second);
+    });
+    for (const auto& [step, date] : std::exchange(written_, {}))
       fmt::print("The snapshot of step {} is in {}\n", step, archive_.address);
     std::fflush(stdout);
     due_ = monotonic_seconds() + kGatheringSeconds;
   }
 
+  void call_off() { written_.clear(); }
+
  private:
+  void release(Step step, double attempt_date) {
+    try {
+      clients_.persist([&](Client& client) {
+        archive_.release(client, {{"step", step}}, attempt_date);
+      });
+    } catch (const Refused& refusal) {
+      remark(fmt::format("The cluster keeps its copy for now, since {}", refusal.what()));
+    }
+  }
+
   Transfer clients_;
-  const ArchiveOptions& options_;
-  const Archive& archive_;
-  std::vector<Step> written_;
+  Archive& archive_;
+  std::map<Step, double> written_;  // with the date of the attempt in which each was read
   double due_ = 0;
 };
 
 void follow(Client& client, const ArchiveOptions& options) {
   const std::string path = brief_status_path(options.job);
-  const Json first = client.get(path);
-  // Job numbers repeat between clusters, and an archive may hold the only copy of a snapshot.
-  const Archive archive(options.to, fmt::format("job-{}-{:.0f}", first.at("job").get<std::string>(),
-                                                first.at("submitted").get<double>()));
-  const Path& folder = archive.folder;
-  create_output_folder(folder);
-  const FolderUser user = folder_user(FolderUser::Command::archive, options.job, [] {});
-  const auto following = follow_into(folder, user);
-  claim_output_folder(folder, first, user, Unmarked::adopt);
-  // A lack of rights should show now, and not at the first snapshot.
-  if (archive.s3) archive.s3->place().write_whole(kJobMark, bytes_of(read_file(folder / kJobMark)));
-  SnapshotDrain drain(client, user, folder, {.aligned = options.aligned});
+  Archive archive(options, client.get(path));
+  SnapshotDrain drain(client, archive.user, archive.folder, {.aligned = options.aligned});
   ProgressLine progress;
-  SnapshotRelease release(client, options, archive);
-  RecordsDrain records(client, options, archive, user);
+  SnapshotRelease release(client, archive);
+  RecordsDrain records(client, archive);
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     try {
       const Json status = client.get(path);
-      following->require_held();
+      archive.require_fit(status);
+      const bool is_last = has_ended(status.at("state").get<std::string>());
+      // The jobs that waited for this one have their starts by now.
+      if (is_last && !options.keep) drain.begin_again();
       // A snapshot that cannot be had must not keep all else on the workers' disks.
       std::exception_ptr failure;
       try {
-        drain.catch_up(status, [&](Step step) { release.add(step); });
+        drain.catch_up(status, std::bind_front(&SnapshotRelease::add, &release));
       } catch (const std::exception&) {
         failure = std::current_exception();
       }
       release.flush();
-      const bool is_last = has_ended(status.at("state").get<std::string>());
       records.catch_up(status.at("saved_step"), is_last);
       if (failure) std::rethrow_exception(failure);
       if (is_last) return;
     } catch (const Unreachable& error) {
       progress.announce(fmt::format("Waiting: {}", error.what()));
+    } catch (const Superseded& error) {
+      progress.announce(fmt::format("Beginning again: {}", error.what()));
+      release.call_off();
+      drain.begin_again();
     }
   }
 }

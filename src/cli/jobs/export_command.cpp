@@ -113,19 +113,31 @@ void export_to_folder(const ExportRequest& request, Client& client, const std::s
   point_to_results(folder);
 }
 
-// S3 cannot set an earlier export's files aside, where they would not pass for the latest. So a
-// prefix takes one export, though its parts may have to be run again.
+// What an interrupted export sent, and this one will not replace, must not pass for this one's.
+// Of an export by parts that can only be the final field, as in a folder.
+void set_stale_files_aside(S3Output& s3, const std::optional<Part>& part) {
+  const auto is_staged = [&](const Path& name) {
+    return std::filesystem::exists(s3.folder() / name);
+  };
+  if (part && (part->number > 1 || is_staged("final.h5"))) return;
+  for (const auto& [name, size] : FileSizes(s3.found())) {
+    if (name.starts_with('.') || name.starts_with("earlier/") || is_staged(name) ||
+        (part && !name.starts_with("final.")))
+      continue;
+    s3.keep_in_earlier(name);
+    s3.remove(name);
+  }
+}
+
+// A series in S3 cannot be added to. So a prefix takes one export, though that may have to be run
+// again, as may its parts.
 void export_to_s3(const ExportRequest& request, Client& client, const std::string& id) {
   const std::optional<Part> part = part_in(request);
   const std::string name = part.value_or(Part{}).name();
-  const S3Output s3(request.to.out, request.to.staging, name);
-  const FileSizes found = s3.place().list();
-  const std::string of_parts = fmt::format("{}-in-{}-parts", kJobMark, part.value_or(Part{}).count);
-  const auto refuse = [&] {
-    fail<BadInput>("{} already holds files; give each export a prefix of its own", s3.address());
-  };
-  if ((!part && found.contains("summary.json")) || (!found.empty() && !found.contains(of_parts)))
-    refuse();
+  const Json status = client.get(brief_status_path(id));
+  S3Output s3(request.to.out, request.to.staging, status, part.value_or(Part{}));
+  const FileSizes& found = s3.found();
+  if (!part && found.contains("summary.json")) refuse_a_used_prefix(s3.address());
 
   const FolderLock lock(s3.folder(), exporter(client, id), part);
   const Try turn{.is_repeat = found.contains(".tried-" + name),
@@ -133,12 +145,11 @@ void export_to_s3(const ExportRequest& request, Client& client, const std::strin
                  .folder = checksum(bytes_of(s3.address()))};
   Index step = 0;
   with_held_job(client, id, part, HeldFor::results, part ? turn : Try{}, [&](HeldJob& job) {
-    claim_output_folder(s3.folder(), job.status(), lock.user());
-    const std::string mark = read_file(s3.folder() / kJobMark);
-    if (!found.empty() && text_of(s3.place().read_whole(of_parts)) != mark) refuse();
-    s3.place().write_whole(of_parts, bytes_of(mark));
+    require_same_job(status, job.status());
+    s3.note(job.status().at("saved_step"), job.status());
     s3.place().write_whole(".tried-" + name, {});
     export_held(request, s3.folder(), job, lock, part);
+    set_stale_files_aside(s3, part);
     s3.send(s3.folder());
     step = job.status().at("saved_step");
   });

@@ -23,12 +23,6 @@ Json read_object(const Path& path) {
   return found.is_object() ? found : Json();
 }
 
-// Job numbers repeat between clusters, but times of submission do not.
-Json mark_of(const Json& status) {
-  return {
-      {"format", kMarkFormat}, {"job", status.at("job")}, {"submitted", status.at("submitted")}};
-}
-
 // Version 0.1.0 left no mark, so there the summary must tell. The date of any attempt is proof.
 bool is_summary_of(const Json& summary, const Json& status) {
   if (summary.is_null()) return false;
@@ -49,7 +43,15 @@ void remove_partial_marks(const Path& folder) {
       fs::remove(path, ignored);
 }
 
-[[noreturn]] void refuse(const Path& folder, const Json& found, const Json& status) {
+}  // namespace
+
+// Job numbers repeat between clusters, but times of submission do not.
+Json mark_of(const Json& status) {
+  return {
+      {"format", kMarkFormat}, {"job", status.at("job")}, {"submitted", status.at("submitted")}};
+}
+
+void refuse_results_in(const std::string& place, const Json& found, const Json& status) {
   const Json owner = found.is_object() ? found.value("job", Json()) : Json();
   const std::string whose = !owner.is_string()          ? "an unknown job"
                             : owner == status.at("job") ? "a job of another cluster"
@@ -57,10 +59,8 @@ void remove_partial_marks(const Path& folder) {
   fail<BadInput>(
       "{} holds the results of {}, which those of job {} would mix with; name another --out, or "
       "remove them",
-      folder.string(), whose, status.at("job").get<std::string>());
+      place, whose, status.at("job").get<std::string>());
 }
-
-}  // namespace
 
 void create_output_folder(const Path& folder) {
   std::error_code error;
@@ -92,11 +92,11 @@ void claim_output_folder(const Path& folder, const Json& status, const FolderUse
   const bool is_used = holds_results(folder);
   const Json found = read_object(path);
   if (found == own) return remove_partial_marks(folder);
-  if (is_used && !found.is_null()) refuse(folder, found, status);
+  if (is_used && !found.is_null()) refuse_results_in(folder, found, status);
   if (is_used && unmarked == Unmarked::refuse)
     if (const Json summary = read_object(folder / "summary.json"); !is_summary_of(summary, status))
-      refuse(folder, summary, status);
-  if (is_used_for_another_job(folder, user.job)) refuse(folder, found, status);
+      refuse_results_in(folder, summary, status);
+  if (is_used_for_another_job(folder, user.job)) refuse_results_in(folder, found, status);
   try {
     write_file_durably(path, bytes_of(own.dump() + "\n"));
   } catch (const std::system_error&) {

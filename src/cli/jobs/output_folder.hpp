@@ -10,6 +10,11 @@ namespace millrace::inline cli {
 
 // The file by which claim_output_folder knows whose results a folder has.
 inline constexpr const char* kJobMark = ".millrace-job";
+// What that file holds.
+Json mark_of(const Json& status);
+// Tells whose results are there. `found` is their mark or their summary.
+[[noreturn]] void refuse_results_in(const std::string& place, const Json& found,
+                                    const Json& status);
 
 // Throws BadInput if it cannot be made.
 void create_output_folder(const Path& folder);

@@ -261,7 +261,7 @@ class Run {
     SnapshotDrain drain(client, user, options_.out, {});
     while (pause_unless_stopped(stop, kSnapshotPollInterval) && !has_moved(own)) {
       try {
-        drain.catch_up(client.get(job()), [](Step) {});
+        drain.catch_up(client.get(job()), [](Step, const Json&) {});
       } catch (const std::exception&) {
         // The cluster keeps the snapshot, and the export at the end reports an error that lasts.
       }

@@ -11,14 +11,20 @@ namespace millrace::inline client {
 
 class SnapshotDrain {
  public:
+  // `status` is the job's as the snapshot was read.
+  using Written = std::function<void(Step, const Json& status)>;
+
   SnapshotDrain(const Client& client, FolderUser user, Path folder, ExportOptions options);
 
   // Durably writes the snapshots in `status` that it has not yet written, and calls `written` after
-  // each. If one cannot be had, it writes the others before it throws.
-  void catch_up(const Json& status, const std::function<void(Step)>& written);
+  // each. If one cannot be had, it writes the others before it throws. If `written` throws, it
+  // stops there.
+  void catch_up(const Json& status, const Written& written);
+  // The next call writes every snapshot that is still listed.
+  void begin_again() { written_.clear(); }
 
  private:
-  std::exception_ptr write_fresh(const std::function<void(Step)>& written);
+  std::exception_ptr write_fresh(const Json& status, const Written& written);
 
   const Client& client_;
   FolderUser user_;

@@ -70,8 +70,9 @@ struct ExportOptions {
 // keeps the fields that the folder has already, and goes on with those that were interrupted.
 void export_results(JobResults& job, const FolderLock& lock, const ExportOptions& options);
 
-// Brings the folder's planes and probes up to date, as export_results would.
-ProbeSets export_records(JobResults& job, const FolderLock& lock);
+// Brings the folder's planes and probes up to date, as export_results would. It adds only the
+// records of steps beyond `after`.
+ProbeSets export_records(JobResults& job, const FolderLock& lock, std::optional<Step> after = {});
 
 // Writes those snapshots as export_results would, and tells of each once it is durable.
 void export_snapshots(JobResults& job, const std::vector<DatasetId>& snapshots, const Path& folder,

@@ -87,6 +87,11 @@ void reserve_room(const std::string& /*path*/, const hdf5::Dataset& dataset) {
   dataset.write({dataset.shape().size(), Range{0, 1}}, &zero);
 }
 
+const std::string& this_process() {
+  static const std::string kName = to_hex(random_bytes(8));
+  return kName;
+}
+
 // One field's export, whole or as one of its parts.
 class FieldExport {
  public:
@@ -120,7 +125,7 @@ class FieldExport {
     const Path xdmf = Path(path_).replace_extension(".xdmf");
     // The parts share the XDMF file, so each needs a stamp of its own.
     const Path stamp = part_ ? parts_->stamp_of(part_->number) : xdmf;
-    if (!is_current(path, stamp)) write_values(path, lock, additions);
+    if (lock.user().moves || !is_current(path, stamp)) write_values(path, lock, additions);
     lock.require_held();
     if (part_) {
       create_folders(stamp.parent_path());
@@ -244,6 +249,7 @@ class FieldExport {
     Json facts{identity(), build_id(), save_.blocks};
     for (const char* key : {"job", "submitted", "case", "build"})
       facts.push_back(job_.status().value(key, Json()));
+    if (lock.user().moves) facts.push_back(this_process());
     ResumableFile file(lock, path_.filename(), path, checksum(Json::to_cbor(facts)),
                        [&](const Path& partial) {
                          lay_out(partial, regions, hdf5::Storage::contiguous, reserve_room);

@@ -17,6 +17,8 @@ struct FolderUser {
   std::string job;
   // Called again and again while it waits for its turn in that folder. It may throw to give up.
   std::function<void(const Path&)> on_wait = [](const Path&) {};
+  // The cluster will let go of what it writes. So it takes no earlier command's file on trust.
+  bool moves = false;
 };
 
 // A turn at writing. It has a hidden folder for unfinished files, and for the notes of how far each

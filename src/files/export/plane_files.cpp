@@ -195,15 +195,15 @@ PlaneSettings plane_in(const hdf5::Reader& file, const std::string& normal, cons
 void compare_plane(JobResults& job, SeriesOf<PlaneSettings>& series) {
   const PlaneSettings& plane = series.what;
   PlaneReader reader(plane, job.settings());
-  series.compare(job, [&](ArraySource& arrays, const Stretch& stretch, Index record, Index kept) {
+  series.compare(job, [&](ArraySource& arrays, const Stretch& stretch, Range records, Index kept) {
     bool is_same = true;
-    reader.read(arrays, stretch, {record, record + 1},
+    reader.read(arrays, stretch, records,
                 [&](Index variable, std::vector<Range> part, std::span<const double> values) {
                   std::vector<double> old(values.size());
-                  part[0] = {kept, kept + 1};
+                  const Index place = kept + part[0].begin - records.begin;
+                  part[0] = {place, place + 1};
                   dataset_in(*series.earlier, names_in(plane)[variable]).read(part, old.data());
-                  is_same =
-                      is_same && are_alike(values, old, plane.single_precision ? 1e-6 : kAlike);
+                  is_same = is_same && series.matches(values, old, plane.single_precision);
                 });
     return is_same;
   });
@@ -222,7 +222,7 @@ void update_plane(JobResults& job, const SeriesOf<PlaneSettings>& series, const 
   if (plane.normal != "x" && !plane.aligned)
     contents.shifts = series.of_instants(
         [&](const Instant& at) { return settings.flow.frame_velocity * at.time; });
-  if (series.has_changed()) add_records(job, series, contents, lock);
+  update_file(job, series, contents, lock);
   if (!plane.aligned) return;
   lock.require_held();
   update_film({series.path, axes_in_file(plane), contents.shape, plane.position, contents.variables,

@@ -11,6 +11,10 @@ namespace fs = std::filesystem;
 
 using ProbeSeries = SeriesOf<ProbePlaces>;
 
+Index records_at_once(Index values_in_one) {
+  return ceil_div(kRecordedValuesAtOnce / 8, values_in_one);
+}
+
 // Fills `into`, whose axes are (variable, record, probe).
 void read_probes(ArraySource& arrays, const Stretch& stretch, const View& into) {
   const Range records = into.box.z;
@@ -68,8 +72,8 @@ class ProbeReader {
   void in_batches(std::span<const Instant> instants, Index first, const Visitor& visit,
                   const std::function<void(const View&)>& read) {
     Box box{{0, std::ssize(names_)}, {0, 1}, {0, std::ssize(series_.what)}};
-    for (const Index at_once = ceil_div(kRecordedValuesAtOnce / 8, box.size());
-         first < std::ssize(instants); first += at_once) {
+    for (const Index at_once = records_at_once(box.size()); first < std::ssize(instants);
+         first += at_once) {
       box.z = {first, std::min(first + at_once, std::ssize(instants))};
       buffer_.resize(box.size());
       read(View::packed(buffer_.data(), box));
@@ -190,14 +194,20 @@ ProbePlaces probes_in(const hdf5::Reader& file) {
 void compare_probes(JobResults& job, SeriesOf<ProbePlaces>& series) {
   const Range probes{0, std::ssize(series.what)};
   const std::vector<Variable> variables = variables_of(job.settings());
-  series.compare(job, [&](ArraySource& arrays, const Stretch& stretch, Index record, Index kept) {
-    const Box box{{0, std::ssize(variables)}, {record, record + 1}, probes};
-    std::vector<double> values(box.size()), old(box.size());
-    read_probes(arrays, stretch, View::packed(values.data(), box));
-    for (const Variable variable : variables)
-      dataset_in(*series.earlier, name_of(variable, job.settings()))
-          .read({{kept, kept + 1}, probes}, &old[index_of(variable) * probes.size()]);
-    return are_alike(values, old, kAlike);
+  const Index at_once = records_at_once(std::ssize(variables) * probes.size());
+  series.compare(job, [&](ArraySource& arrays, const Stretch& stretch, Range records, Index kept) {
+    for (Index first = records.begin; first < records.end; first += at_once, kept += at_once) {
+      const Box box{
+          {0, std::ssize(variables)}, records.intersect({first, first + at_once}), probes};
+      std::vector<double> values(box.size()), old(box.size());
+      read_probes(arrays, stretch, View::packed(values.data(), box));
+      for (const Variable variable : variables)
+        dataset_in(*series.earlier, name_of(variable, job.settings()))
+            .read({{kept, kept + box.z.size()}, probes},
+                  View::packed(old.data(), box).line(index_of(variable), first));
+      if (!series.matches(values, old)) return false;
+    }
+    return true;
   });
 }
 
@@ -219,7 +229,7 @@ void update_probes(JobResults& job, const ProbeSeries& series, const FolderLock&
     });
   };
   try {
-    if (series.has_changed()) add_records(job, series, contents, lock);
+    update_file(job, series, contents, lock);
   } catch (...) {
     table.abandon();
     throw;

@@ -80,8 +80,7 @@ void add_earlier(std::vector<SeriesOf<What>>& all, const Path& path, const WhatI
     require_every_record(series);
     all.push_back({std::move(series), std::move(what)});
   } catch (const std::exception& error) {
-    fail<BadInput>("cannot add to {}: {}. It may be the only copy, so move it away yourself",
-                   path.string(), error.what());
+    refuse_to_add(path, error.what());
   }
 }
 
@@ -117,7 +116,7 @@ void require_readable_records(const Path& folder, const Case& settings) {
   earlier_probes(folder);
 }
 
-ProbeSets export_records(JobResults& job, const FolderLock& lock) {
+ProbeSets export_records(JobResults& job, const FolderLock& lock, std::optional<Step> after) {
   const Path& folder = lock.results();
   std::vector<DatasetId> ids = job.records();
   std::sort(ids.begin(), ids.end(), [](const auto& a, const auto& b) { return a.step < b.step; });
@@ -165,19 +164,21 @@ ProbeSets export_records(JobResults& job, const FolderLock& lock) {
 
   const bool is_doubtful = !follows_note(job, folder);
   const auto parting = is_doubtful ? parting_from_note(job, folder) : std::nullopt;
-  for (auto& series : planes) {
+  const auto judge = [&](auto& series, const auto& compare) {
     if (parting) series.depart_at(*parting);
-    if (is_doubtful) compare_plane(job, series);
-    series.join(job);
+    if (lock.user().moves) series.scrutiny = Scrutiny::values;
+    if (is_doubtful || lock.user().moves) compare(job, series);
+    series.join(job, after);
+  };
+  for (auto& series : planes) {
+    judge(series, compare_plane);
     name(series);
     if (has_records(series, lock)) update_plane(job, series, lock);
   }
   // So that a set of probes has one number in every folder too.
   ProbeSets sets = job.archived_probes();
   for (auto& series : probes) {
-    if (parting) series.depart_at(*parting);
-    if (is_doubtful) compare_probes(job, series);
-    series.join(job);
+    judge(series, compare_probes);
     if (!has_records(series, lock)) continue;
     const std::uint64_t sum = checksum(bytes_of(std::span(series.what)));
     const Index number = 1 + (std::ranges::find(sets, sum) - sets.begin());

@@ -1,5 +1,6 @@
 #include "files/export/record_series.hpp"
 
+#include <cmath>
 #include <numeric>
 
 #include "base/error.hpp"
@@ -19,25 +20,46 @@ void read_instants(JobResults& job, Stretch& stretch) {
   stretch.choose(instants_of(*stretch.index, *job.open(stretch.dataset).arrays));
 }
 
-// Flows that have parted do not meet again, so the latest record that both should have decides.
-bool agrees(JobResults& job, Series& series, const Series::Comparison& is_same) {
+// Whether the file has those of the stretch's records that do not follow its own. Nothing if there
+// are none.
+std::optional<bool> agrees(JobResults& job, const Series& series, const Stretch& stretch,
+                           bool is_latest, const Series::Comparison& is_same) {
   const std::vector<Instant>& kept = series.kept;
-  const auto verdict_of = [&](const Stretch& stretch) -> std::optional<bool> {
-    for (Index record = std::ssize(stretch.instants) - 1; record >= 0; --record) {
-      const Instant& at = stretch.instants[record];
-      if (follows(at, kept.back())) continue;
-      const auto own = std::ranges::find(kept, at.time, &Instant::time);
-      return own != kept.end() && own->step == at.step &&
-             is_same(*job.open(stretch.dataset).arrays, stretch, record, own - kept.begin());
-    }
-    return std::nullopt;
+  const auto is_new = [&](const Instant& at) { return follows(at, kept.back()); };
+  const std::span shared(stretch.instants.begin(), std::ranges::find_if(stretch.instants, is_new));
+  if (shared.empty()) return std::nullopt;
+  const auto is_at = [](const Instant& one, const Instant& other) {
+    return one.step == other.step && one.time == other.time;
   };
-  for (auto stretch = series.stretches.rbegin(); stretch != series.stretches.rend(); ++stretch)
-    if (const auto verdict = verdict_of(*stretch)) return *verdict;
-  for (auto stretch = series.covered.rbegin(); stretch != series.covered.rend(); ++stretch) {
-    read_instants(job, *stretch);
-    if (const auto verdict = verdict_of(*stretch)) return *verdict;
+  const StoredDataset stored = series.scrutiny == Scrutiny::values || is_latest
+                                   ? job.open(stretch.dataset)
+                                   : StoredDataset();
+  // The file may have more records in between, from before a restore.
+  for (auto first = shared.begin(); first != shared.end();) {
+    const auto own = std::ranges::lower_bound(kept, first->time, {}, &Instant::time);
+    const auto end = std::mismatch(first, shared.end(), own, kept.end(), is_at).first;
+    if (end == first) return false;
+    const Range run{first - shared.begin(), end - shared.begin()};
+    const Index passed = series.scrutiny == Scrutiny::values ? 0
+                         : is_latest && end == shared.end()  ? run.size() - 1
+                                                             : run.size();
+    if (passed < run.size() && !is_same(*stored.arrays, stretch, {run.begin + passed, run.end},
+                                        own - kept.begin() + passed))
+      return false;
+    first = end;
   }
+  return true;
+}
+
+bool agrees(JobResults& job, Series& series, const Series::Comparison& is_same) {
+  bool is_latest = true;
+  for (std::vector<Stretch>* some : {&series.stretches, &series.covered})
+    for (auto stretch = some->rbegin(); stretch != some->rend(); ++stretch) {
+      if (some == &series.covered) read_instants(job, *stretch);
+      const std::optional<bool> verdict = agrees(job, series, *stretch, is_latest, is_same);
+      if (verdict == false) return false;
+      is_latest = is_latest && !verdict;
+    }
   return true;
 }
 
@@ -86,13 +108,30 @@ void Series::add(Stretch stretch, const std::function<std::span<const Instant>()
 
 void Series::compare(JobResults& job, const Comparison& is_same) {
   has_departed = has_departed || (!kept.empty() && !agrees(job, *this, is_same));
+  // Which of its records come before the cluster's could not be told.
+  const auto is_disordered = [](const Instant& at, const Instant& next) {
+    return !(next.step >= at.step && next.time > at.time);
+  };
+  if (has_departed && std::ranges::adjacent_find(kept, is_disordered) != kept.end())
+    refuse_to_add(path, "its steps or times are damaged");
+}
+
+bool Series::matches(std::span<const double> values, std::span<const double> stored,
+                     bool is_single) const {
+  // Another build may round an export's last bits differently.
+  const double tolerance = scrutiny == Scrutiny::values ? 0 : is_single ? 1e-6 : 1e-13;
+  double largest = 0;
+  for (const double value : values) largest = std::max(largest, std::abs(value));
+  return std::ranges::equal(values, stored, [&](double value, double own) {
+    return std::abs((is_single ? static_cast<float>(value) : value) - own) <= tolerance * largest;
+  });
 }
 
 void Series::depart_at(Step step) {
   has_departed = std::erase_if(kept, [&](const Instant& at) { return at.step >= step; }) > 0;
 }
 
-void Series::join(JobResults& job) {
+void Series::join(JobResults& job, std::optional<Step> after) {
   if (has_departed) {
     for (Stretch& stretch : covered) read_instants(job, stretch);
     stretches.insert(stretches.begin(), covered.begin(), covered.end());
@@ -101,8 +140,9 @@ void Series::join(JobResults& job) {
   std::optional<Instant> last;
   if (!has_departed && !kept.empty()) last = kept.back();
   for (Stretch& stretch : stretches) {
-    stretch.first = static_cast<Index>(std::erase_if(
-        stretch.instants, [&](const Instant& at) { return last && !follows(at, *last); }));
+    stretch.first = static_cast<Index>(std::erase_if(stretch.instants, [&](const Instant& at) {
+      return (last && !follows(at, *last)) || at.step <= after;
+    }));
     if (!stretch.instants.empty()) last = stretch.instants.back();
   }
   std::erase_if(stretches, [](const Stretch& stretch) { return stretch.instants.empty(); });
@@ -148,6 +188,11 @@ std::vector<Instant> instants_of(const RecordsIndex& index, ArraySource& arrays)
     }
   }
   return instants;
+}
+
+void refuse_to_add(const Path& file, std::string_view why) {
+  fail<BadInput>("cannot add to {}: {}. It may be the only copy, so move it away yourself",
+                 file.string(), why);
 }
 
 hdf5::Dataset dataset_in(const hdf5::Reader& file, const std::string& name) {

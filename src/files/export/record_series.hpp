@@ -32,6 +32,12 @@ struct Stretch {
   void choose(std::span<const Instant> all);
 };
 
+// How much of what both a file and the cluster have is compared.
+enum class Scrutiny {
+  history,  // every instant, and the latest record, since flows that have parted do not meet again
+  values,   // every bit
+};
+
 // What is to be in one file.
 struct Series {
   Path path;
@@ -41,6 +47,7 @@ struct Series {
   std::vector<Stretch> stretches;                                            // that follow them
   std::vector<Stretch> covered;  // that do not, and whose instants have not been read
   bool has_departed = false;     // the file has records that the job has since given up
+  Scrutiny scrutiny = Scrutiny::history;
 
   // Reads the file's instants. False for one of version 0.1.0, all of whose records are still on
   // the cluster.
@@ -50,15 +57,19 @@ struct Series {
   // `instants` gives those of the stretch's dataset, and is called only if any may be new.
   void add(Stretch stretch, const std::function<std::span<const Instant>()>& instants);
 
-  // Whether the stretch's record with that number has the values of that one in the file.
-  using Comparison = std::function<bool(ArraySource&, const Stretch&, Index record, Index kept)>;
-  // A job that was put back to an earlier save may have gone another way since. Sets
-  // `has_departed`.
+  // Whether those records of the stretch have the values of the file's, from number `kept` on.
+  using Comparison = std::function<bool(ArraySource&, const Stretch&, Range records, Index kept)>;
+  // A job that was put back to an earlier save may have gone another way since, and a file may have
+  // been damaged. Sets `has_departed`.
   void compare(JobResults& job, const Comparison& is_same);
+  // For a Comparison. `stored` is from the file, which may hold floats.
+  bool matches(std::span<const double> values, std::span<const double> stored,
+               bool is_single = false) const;
   // Gives up the file's records from that step on, whether or not the cluster has others.
   void depart_at(Step step);
   // Leaves in `stretches` what the file lacks, which after a departure is all that the cluster has.
-  void join(JobResults& job);
+  // Records up to step `after` are left out.
+  void join(JobResults& job, std::optional<Step> after);
 
   bool has_changed() const { return has_departed || !stretches.empty(); }
   std::vector<DatasetId> datasets() const;
@@ -67,6 +78,7 @@ struct Series {
 
 std::vector<double> read_box(ArraySource& arrays, const std::string& name, const Box& box);
 std::vector<Instant> instants_of(const RecordsIndex& index, ArraySource& arrays);
+[[noreturn]] void refuse_to_add(const Path& file, std::string_view why);
 hdf5::Dataset dataset_in(const hdf5::Reader& file, const std::string& name);
 
 }  // namespace millrace::inline files

@@ -1,10 +1,10 @@
 #include "files/export/series_files.hpp"
 
-#include <cmath>
 #include <numeric>
 
 #include "base/json.hpp"
 #include "files/export/breaks.hpp"
+#include "files/other_writers.hpp"
 #include "files/slabs.hpp"
 
 namespace millrace::inline files {
@@ -24,8 +24,8 @@ bool can_grow(const JobResults& job, const Series& series, const SeriesContents&
   if (!series.earlier || series.has_departed) return false;
   const hdf5::Reader& file = *series.earlier;
   const auto grows = [&](const std::string& name) { return dataset_in(file, name).can_grow(); };
-  return !hdf5::may_be_open_for_writing(series.path) && has_own_contents(file) &&
-         has_breaks(file, breaks_in(job.status())) && grows("time") &&
+  return has_no_writer(series.path) && !hdf5::may_be_open_for_writing(series.path) &&
+         has_own_contents(file) && has_breaks(file, breaks_in(job.status())) && grows("time") &&
          std::ranges::all_of(contents.variables, grows);
 }
 
@@ -50,14 +50,19 @@ void append_records(const JobResults& job, const Series& series, const SeriesCon
   file.close();
 }
 
-// False if the file must be written anew.
-bool grow(const JobResults& job, const Series& series, const SeriesContents& contents,
-          const FolderLock& lock) {
-  if (!can_grow(job, series, contents)) return false;
+enum class Growth {
+  done,
+  not_begun,
+  disturbed,  // a program that takes no locks may undo it, or have had its own changes undone
+};
+
+Growth grow(const JobResults& job, const Series& series, const SeriesContents& contents,
+            const FolderLock& lock) {
+  if (!can_grow(job, series, contents)) return Growth::not_begun;
   lock.require_held();
   const std::shared_ptr<GrowingFile> file =
       GrowingFile::try_open(series.path, series.earlier->size());
-  if (!file) return false;
+  if (!file) return Growth::not_begun;
   series.require_unchanged();
   std::optional<hdf5::Appender> appender;
   try {
@@ -65,12 +70,31 @@ bool grow(const JobResults& job, const Series& series, const SeriesContents& con
     lock.require_held();
     append_records(job, series, contents, appender.emplace(series.path, file));
     lock.require_held();
+    // A writer that has come and gone before this is seen by the commit.
+    const WriterWatch watch(series.path);
     file->commit();
+    return watch.was_alone([&] { file->close(); }) ? Growth::done : Growth::disturbed;
   } catch (...) {
     lock.is_held() ? file->abandon() : file->leave();
     throw;
   }
-  return true;
+}
+
+// The coordinates, that is, which no comparison of records reads.
+bool has_sound_axes(const Series& series, const SeriesContents& contents, const FolderLock& lock) {
+  const Path path = lock.unfinished() / "axes.h5";
+  hdf5::Writer laid_out(path);
+  contents.lay_out(laid_out);
+  laid_out.commit();
+  const auto has = [&](const std::string& name, std::span<const double> values) {
+    const auto own = series.earlier->find(name);
+    return own && std::ranges::equal(own->read_all(), values);
+  };
+  const hdf5::Reader right(path);
+  for (const std::string& name : right.contents())
+    if (const auto axis = right.find(name); axis && !has(name, axis->read_all())) return false;
+  return contents.shifts.empty() ||
+         has("x_shift", std::span(contents.shifts).first(series.kept.size()));
 }
 
 // Several records at a time, or a slab of one.
@@ -92,18 +116,23 @@ void copy_kept_records(const Series& series, const SeriesContents& contents,
   }
 }
 
-void commit(hdf5::Writer& file, const Series& series, const FolderLock& lock) {
+void commit(hdf5::Writer& file, const Series& series, const FolderLock& lock, Growth growth) {
   lock.require_held();
   file.commit([&](const Path& old, const Path& successor) {
-    series.require_unchanged();
+    if (growth != Growth::disturbed) series.require_unchanged();
+    if (growth != Growth::disturbed && !series.has_departed)
+      return Additions{lock.results()}(old, successor);
     // The records that the job has given up may have no other copy.
-    if (series.has_departed) return void(keep_in_earlier(old, lock.results()));
-    Additions{lock.results()}(old, successor);
+    fmt::print(stderr, "Warning: {} is written anew, since {}. The old file is now {}\n",
+               old.string(),
+               series.has_departed ? "its records differ from the cluster's"
+                                   : "another program opened it for writing as it grew",
+               keep_in_earlier(old, lock.results()).string());
   });
 }
 
 void write_anew(const JobResults& job, const Series& series, const SeriesContents& contents,
-                const FolderLock& lock) {
+                const FolderLock& lock, Growth growth) {
   using enum hdf5::Writer::Numbers;
   hdf5::Writer file(series.path);
   describe(file, job);
@@ -123,23 +152,19 @@ void write_anew(const JobResults& job, const Series& series, const SeriesContent
   }
   copy_kept_records(series, contents, datasets);
   contents.write_new_records(datasets);
-  commit(file, series, lock);
+  commit(file, series, lock, growth);
   GrowingFile::remove_note(series.path);
 }
 
 }  // namespace
 
-void add_records(const JobResults& job, const Series& series, const SeriesContents& contents,
+void update_file(const JobResults& job, const Series& series, const SeriesContents& contents,
                  const FolderLock& lock) {
-  if (!grow(job, series, contents, lock)) write_anew(job, series, contents, lock);
-}
-
-bool are_alike(std::span<const double> values, std::span<const double> kept, double tolerance) {
-  double largest = 0;
-  for (const double value : values) largest = std::max(largest, std::abs(value));
-  return std::ranges::equal(values, kept, [&](double one, double other) {
-    return !(std::abs(one - other) > tolerance * largest);
-  });
+  const bool is_damaged = series.scrutiny == Scrutiny::values && series.earlier &&
+                          !has_sound_axes(series, contents, lock);
+  if (!is_damaged && !series.has_changed()) return;
+  const Growth growth = is_damaged ? Growth::not_begun : grow(job, series, contents, lock);
+  if (growth != Growth::done) write_anew(job, series, contents, lock, growth);
 }
 
 }  // namespace millrace::inline files

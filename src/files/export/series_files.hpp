@@ -23,13 +23,9 @@ struct SeriesContents {
   std::function<void(const std::vector<hdf5::Dataset>&)> write_new_records;
 };
 
-// Where the file lies if it can, and else in a new one.
-void add_records(const JobResults& job, const Series& series, const SeriesContents& contents,
+// Adds any new records where the file lies if it can, and else in a new one.
+void update_file(const JobResults& job, const Series& series, const SeriesContents& contents,
                  const FolderLock& lock);
-
-// Another build may round an export's last bits differently.
-inline constexpr double kAlike = 1e-13;
-bool are_alike(std::span<const double> values, std::span<const double> kept, double tolerance);
 
 // For each kind: what a file records, Series::compare, and bringing its files up to date.
 PlaneSettings plane_in(const hdf5::Reader& file, const std::string& normal, const Case& settings);

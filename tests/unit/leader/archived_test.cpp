@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "case/snapshot_times.hpp"
 #include "leader/world.hpp"
 
 namespace millrace::model {
@@ -246,6 +247,44 @@ TEST_F(ArchivedSince, IsNotWhatHasMovedThoughItsNamedWorkersCallALaterLeader) {
   for (Index i = 0; i < 4; ++i) world.machines.start(world.machine(i));
   world.run_for(10);
   EXPECT_EQ(snapshots(), Json({10, 20}));
+}
+
+TEST(Forgetting, WhatWasReadInAnotherHistoryStays) {
+  World world(2, 1);
+  Case settings = small_case(1, 30);
+  settings.output.snapshot_times = {10};
+  const JobId job = world.submit(settings);
+  world.run_until(job, "finished", 30);
+  const double date = world.status(job)["history"].back()["date"];
+  EXPECT_EQ(world.ask("forget", job, {{"step", 10}, {"attempt_date", date + 1}}).status, 412);
+  EXPECT_EQ(world.status(job)["snapshots"], Json::array({10}));
+  EXPECT_EQ(world.ask("forget", job, {{"step", 10}, {"attempt_date", date}}).status, 200);
+  EXPECT_EQ(world.status(job)["snapshots"], Json::array());
+}
+
+TEST(Forgetting, TheStartOfAWaitingJobStays) {
+  World world(2, 1);
+  Case settings = small_case(1, 400);
+  settings.output.snapshot_times = {10, 20, 30};
+  const JobId parent = world.submit(settings);
+  std::vector<JobId> members;
+  for (const bool by_time : {false, true}) {
+    Case member = small_case(1, 10);
+    member.initial = {.kind = StartKind::job, .job = parent};
+    if (by_time)
+      member.own.of<ParentSnapshot>().time = 20;
+    else
+      member.initial.step = Step(10);
+    Json body = world.submission(member, "ada").body;
+    body["after"] = parent;
+    members.push_back(world.ask("submit", "", body).body.at("job"));
+  }
+  world.run_until([&] { return world.status(parent)["saved_step"] >= 40; }, 30);
+  for (const Index step : {10, 20, 30}) world.ask("forget", parent, {{"step", step}});
+  EXPECT_EQ(world.status(parent)["snapshots"], Json::array({10, 20}));
+  for (const JobId& member : members) world.run_until(member, "finished", 200);
+  for (const Index step : {10, 20}) world.ask("forget", parent, {{"step", step}});
+  EXPECT_EQ(world.status(parent)["snapshots"], Json::array());
 }
 
 }  // namespace

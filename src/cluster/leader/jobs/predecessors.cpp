@@ -158,6 +158,21 @@ void require_predecessor(Cluster& cluster, const JobSpec& spec) {
                    life.is_cancelled() ? "was cancelled" : "has failed");
 }
 
+void require_no_follower_at(Cluster& cluster, const Job& parent, Step step) {
+  const auto starts_there = [&](const Case& child) {
+    const auto time = time_in_parent(child);
+    try {
+      return step == (time ? snapshot_at(cluster, parent, *time).step : child.initial.step);
+    } catch (const BadInput&) {
+      return false;  // its snapshot is yet to come
+    }
+  };
+  for (const auto& [id, job] : cluster.jobs)
+    if (job.spec().after == parent.id && starts_from_predecessor(job.spec()) && !job.deleted &&
+        !job.life().is_cancelled() && starts_there(job.spec().settings))
+      fail<Refused>("job {} is waiting to start from the snapshot of step {}", id, step);
+}
+
 void follow_predecessors(Cluster& cluster) {
   for (auto& [id, job] : cluster.jobs) {
     if (job.spec().after.empty() || job.deleted) continue;

@@ -30,4 +30,7 @@ void require_predecessor(Cluster& cluster, const JobSpec& spec);
 // Clears JobSpec::after wherever that job has finished, and fails the jobs that would wait in vain.
 void follow_predecessors(Cluster& cluster);
 
+// Throws Refused if a job that waits for `parent` is to start from its snapshot of that step.
+void require_no_follower_at(Cluster& cluster, const Job& parent, Step step);
+
 }  // namespace millrace::leader

@@ -13,6 +13,7 @@
 #include "cluster/leader/requests/submissions.hpp"
 #include "cluster/leader/runs/departures.hpp"
 #include "cluster/leader/state/fields.hpp"
+#include "cluster/protocol/going_on.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -109,12 +110,18 @@ void forget_data(Cluster& cluster, Job& job, const Request& request) {
   const auto last = field<Index>(request.body, "records_to");
   if (step.has_value() == last.has_value())
     fail<BadInput>("give either the step of the snapshot to forget, or records_to");
+  // A restore may have given the same steps other output since `archive` read them.
+  const auto read_in = field<double>(request.body, "attempt_date");
+  if (read_in && !(job.next.attempt && has_gone_on_from(job.next.attempt->history, *read_in,
+                                                        Step(step ? *step : *last))))
+    throw Rejection(412, fmt::format("job {} has been put back since that was read", job.id));
+  if (step) require_no_follower_at(cluster, job, Step(*step));
   remember_probes(cluster, job, request);
   const DatasetKind kind = step ? DatasetKind::save : DatasetKind::records;
   const auto is_meant = [&](const DatasetId& id) {
     return id.kind == kind && (step ? id.step == Step(*step) : id.step <= Step(*last));
   };
-  give_up_lost(cluster, job.id, is_meant);
+  if (!read_in) give_up_lost(cluster, job.id, is_meant);
   // With joined records that are only about to be kept, and with their parts.
   Step latest;
   for (const Dataset* kept : output_of(cluster, job)) {
