@@ -272,7 +272,7 @@ TEST(Forgetting, TheStartOfAWaitingJobStays) {
     Case member = small_case(1, 10);
     member.initial = {.kind = StartKind::job, .job = parent};
     if (by_time)
-      member.own.of<ParentSnapshot>().time = 20;
+      member.own.edit<ParentSnapshot>().time = 20;
     else
       member.initial.step = Step(10);
     Json body = world.submission(member, "ada").body;
