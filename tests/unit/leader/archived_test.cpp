@@ -265,14 +265,14 @@ TEST(Forgetting, WhatWasReadInAnotherHistoryStays) {
 TEST(Forgetting, TheStartOfAWaitingJobStays) {
   World world(2, 1);
   Case settings = small_case(1, 400);
-  settings.output.snapshot_times = {10, 20, 30};
+  settings.output.snapshot_times = {0.2, 10, 20, 30};  // the model counts them in steps of 0.01
   const JobId parent = world.submit(settings);
   std::vector<JobId> members;
   for (const bool by_time : {false, true}) {
     Case member = small_case(1, 10);
     member.initial = {.kind = StartKind::job, .job = parent};
     if (by_time)
-      member.own.edit<ParentSnapshot>().time = 20;
+      member.own.edit<ParentSnapshot>().time = 0.2;
     else
       member.initial.step = Step(10);
     Json body = world.submission(member, "ada").body;
