@@ -40,6 +40,8 @@ was not built: it would make a few small racks hold a fragment of every shard. A
 
 ## What waits for it
 
+This was the design of 0.4.0, and [it lost data](bugs/weaker-save-replaces-one-that-survived-six.md).
+
 Every rule about weaker saves compares protection. Taken as they were, they would put a cliff at 24 workers: one machine down would keep a fallback for good, and a drain
 to 23 would never end. A code that widens by degrees has such a cliff at each degree. So those rules still ask only for three workers or a rack, and repairs restore the rest when they can.
 

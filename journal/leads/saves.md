@@ -87,5 +87,5 @@ These are of 0.3.0, whose jobs went back themselves. [Rebuilds](../rebuilds.md) 
 | Once the wanted layout is refuted, the old one is not tried if it gets room later | [Reproduced and fixed](../bugs/shown-layout-is-not-tried-once-it-gets-room.md) |
 | That an archived snapshot has moved to another worker is forgotten at a change of leader | Reproduced, and [fixed](../bugs/moved-snapshot-is-given-up-after-a-change-of-leader.md) |
 | A fallback that was left to a rack is let go if that returns one worker at a time while disks are full | Shown in the simulation, and [fixed](../bugs/cramped-job-lets-go-the-save-of-a-rack-that-is-off.md). So was [a worker that returns without room](../bugs/returned-full-worker-loses-the-racks-fallback.md). Neither fix covered a rack that is up and full, or workers without labels. [One rule](../bugs/room-is-made-where-the-fallback-is-needed.md) has replaced both |
-| `last_resort` takes the last save for gone if only copies that a repair left out of its manifest remain, on workers that are off | True by reading, not tried, and open. A trial then begins although the save may return. Going back deletes nothing, and only a user can give steps up. Waiting while any worker is down would hold up every such job for an unrelated machine |
+| `last_resort` takes the last save for gone if only copies that a repair left out of its manifest remain, on workers that are off | Obsolete. No job goes back any more, and a rebuild's wait counts former holders |
 | `renew_start` takes a branch's start for gone in the same case | Shown with real processes, and [fixed](../bugs/repair-forgets-who-had-copies.md) |

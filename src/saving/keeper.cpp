@@ -182,6 +182,6 @@ std::optional<Index> Keeper::stored_bytes() const { return state_->store.stored_
 
 MILLRACE_JSON(ProtectTask, dataset, record, source, directory, only_checks, parts)
 MILLRACE_JSON(ProtectResult, dataset, record, error, culprit, slowest, seconds, damage, sound,
-              failed, has_slipped)
+              failed, has_slipped, unverified)
 
 }  // namespace millrace::inline saving

@@ -54,6 +54,8 @@ struct ProtectResult {
   std::vector<NodeName> failed;  // out of reach, or damaged or missing and not written again
   bool has_slipped = false;      // this machine computed a wrong fragment, which went nowhere
   Bytes manifest;                // that the task was to read; empty if the disk has none
+  // Their fragments are as they were stored. Too few copies were at hand to tell if they are right.
+  std::vector<NodeName> unverified;
 };
 
 // What the job on this machine needs of its link and core. Tasks on large shards make way for it.

@@ -25,7 +25,8 @@ constexpr Index kAbsent = -1;
 // Nodes and racks by number.
 class Census {
  public:
-  explicit Census(std::span<const StorageNode> nodes) : nodes_(nodes) {
+  explicit Census(std::span<const StorageNode> nodes, Index cluster_size = 0)
+      : nodes_(nodes), is_large_(std::max(cluster_size, size()) >= kNodesForWideCode) {
     std::unordered_map<std::string_view, Index> racks;
     numbers_.reserve(nodes.size());
     for (const StorageNode& node : nodes) {
@@ -39,6 +40,7 @@ class Census {
   }
 
   Index size() const { return std::ssize(nodes_); }
+  bool is_large() const { return is_large_; }
   Index racks() const { return std::ssize(rack_sizes_); }
   const NodeName& name(Index node) const { return nodes_[node].name; }
   const std::string& rack_label(Index node) const {
@@ -65,6 +67,7 @@ class Census {
 
  private:
   std::span<const StorageNode> nodes_;
+  bool is_large_;
   std::unordered_map<std::string_view, Index> numbers_;
   std::vector<Index> rack_of_;
   std::vector<Index> rack_sizes_;
@@ -75,7 +78,7 @@ class Census {
 // is larger than one shard's holders is shuffled, by the checksums of the names.
 std::vector<Index> in_order(const Census& census) {
   std::vector<std::uint64_t> lots(census.size());
-  if (census.size() >= kNodesForWideCode)
+  if (census.is_large())
     for (Index node = 0; node < census.size(); ++node)
       lots[node] = checksum(bytes_of(census.rack_label(node)));
   std::vector<Index> nodes(census.size());
@@ -112,14 +115,14 @@ class HolderChoice {
   // The owner can be absent while its rack is not.
   HolderChoice(const Census& census, Index owner, Index rack)
       : census_(census), owner_(owner), rack_(rack) {
-    if (census.size() >= kNodesForWideCode) count_for(kWideCode);
-    if (!is_wide()) count_for(kNarrowCode);
+    if (census.is_large() && census.size() > kWidenedCode.fragments()) {
+      count_for(kWideCode);
+      if (!is_wide()) count_for(kWidenedCode);
+    }
+    if (data_fragments() <= 1) count_for(kNarrowCode);
   }
 
-  Index data_fragments() const {
-    if (is_wide()) return kWideCode.data;
-    return count_ == 0 ? 0 : std::max<Index>(count_ - kNarrowCode.parity, 1);
-  }
+  Index data_fragments() const { return count_ == 0 ? 0 : std::max<Index>(count_ - parity_, 1); }
 
   std::vector<Index> holders(std::span<const Index> ring, Index start) const {
     const Index wanted = count_ + (is_wide() ? kSpareCandidates : 0);
@@ -137,6 +140,7 @@ class HolderChoice {
   bool is_wide() const { return count_ == kWideCode.fragments(); }
 
   void count_for(Code code) {
+    parity_ = code.parity;
     const Index rack_size = rack_ == kAbsent ? 0 : census_.rack_size(rack_);
     const Index outside = census_.size() - rack_size;
     const Index mates = owner_ == kAbsent ? rack_size : rack_size - 1;
@@ -162,6 +166,7 @@ class HolderChoice {
   Index owner_;
   Index rack_;
   Index count_ = 0;
+  Index parity_ = 0;
   Index mates_ = 0;  // the most holders that may share the owner's rack
 };
 
@@ -196,8 +201,8 @@ Survival protection_on(const Census& census, const Placement& placement) {
 
 std::vector<Placement> place_shards(std::span<const NodeName> owners,
                                     std::span<const StorageNode> nodes,
-                                    std::span<const StorageNode> others) {
-  const Census census(nodes);
+                                    std::span<const StorageNode> others, Index cluster_size) {
+  const Census census(nodes, cluster_size);
   const auto rack_of_other = [&](const NodeName& name) {
     const auto found = std::ranges::find(others, name, &StorageNode::name);
     return found == others.end() ? kAbsent : census.find_rack(found->rack);

@@ -18,12 +18,11 @@ struct Code {
   constexpr Index fragments() const { return data + parity; }
 };
 inline constexpr Code kWideCode{15, 5};
-inline constexpr Index kNodesForWideCode = 24;
 inline constexpr Code kNarrowCode{8, 2};  // or fewer data fragments, where there are few nodes
-
-constexpr Code code_with(Index data_fragments) {
-  return {data_fragments, (data_fragments > kNarrowCode.data ? kWideCode : kNarrowCode).parity};
-}
+// A fragment does not depend on how many others there are, so the narrow code becomes this one by
+// adding to it. It serves in a large cluster that has too few nodes at hand for the wide code.
+inline constexpr Code kWidenedCode{kNarrowCode.data, kWideCode.parity};
+inline constexpr Index kNodesForWideCode = 24;  // a cluster of so many is *large*
 
 struct StorageNode {
   NodeName name;
@@ -31,11 +30,12 @@ struct StorageNode {
 };
 
 // One placement for each owner, with holders spread evenly over `nodes` and outside the owner's
-// rack: the wide code, or the most protection that the narrow one allows. An owner that is not
-// among `nodes`, as when its disk is full, has its rack looked up in `others`.
+// rack, in the best code that they allow. An owner that is not among `nodes`, as when its disk is
+// full, has its rack looked up in `others`. `cluster_size` also counts the workers that are away.
 std::vector<Placement> place_shards(std::span<const NodeName> owners,
                                     std::span<const StorageNode> nodes,
-                                    std::span<const StorageNode> others = {});
+                                    std::span<const StorageNode> others = {},
+                                    Index cluster_size = 0);
 
 bool is_readable(const Placement& placement, const std::function<bool(const NodeName&)>& is_up);
 
@@ -53,14 +53,13 @@ struct Protection {
   // says that going from b to a gives something up.
   std::partial_ordering operator<=>(const Protection& other) const;
 };
-// That of the narrow code. A wide code is kept whole, but only for this much is a save dropped, a
-// fallback kept, a drain held up or a shard coded anew.
+// That of the narrow code. No save waits for more.
 inline constexpr Protection kFullProtection{kNarrowCode.parity + 1, true};
 // What both survive.
 Protection weakest(const Protection& a, const Protection& b);
 // The better of each part.
 Protection strongest(const Protection& a, const Protection& b);
-// What must not be given up of it.
+// As much of it as a save waits for. Nothing may be deleted by this measure.
 inline Protection up_to_full(const Protection& protection) {
   return weakest(protection, kFullProtection);
 }

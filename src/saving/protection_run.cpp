@@ -95,6 +95,9 @@ class ProtectionRun {
     } else if (const Placement sound = sound_places();
                is_readable(sound, std::not_fn(&NodeName::empty))) {
       with_fetched_shard(sound, [&](const Read& read) { wrong = find_wrong_fragments(read); });
+    } else {
+      for (Party& holder : holders_)
+        if (std::exchange(holder.is_sound, false)) result_.unverified.push_back(holder.node);
     }
     for (Party* const holder : wrong) holder->error = wrong_contents(holder->copy);
     report();

@@ -40,13 +40,26 @@ CopyKind kind_of_holder(Index data_fragments, Index place) {
   return data_fragments == 1 ? CopyKind{} : CopyKind{data_fragments, place};
 }
 
-Placement empty_placement(const NodeName& owner, Index data_fragments) {
-  return {owner, data_fragments, std::vector<NodeName>(code_with(data_fragments).fragments())};
+Placement empty_placement(const NodeName& owner, Code code) {
+  return {owner, code.data, std::vector<NodeName>(code.fragments())};
 }
 
-// Whole copies have no order, so their empty places mean nothing.
+// Whole copies are too large to be kept in greater numbers than full protection takes.
+Code widest_code_with(Index data_fragments) {
+  return {data_fragments, (data_fragments == 1 ? kNarrowCode : kWideCode).parity};
+}
+
+// Whole copies have no order, so their empty places mean nothing. A widened code that has none of
+// its further fragments is the narrow one.
 Placement trimmed(Placement placement) {
-  if (placement.data_fragments == 1) placement.holders = nodes_of({.holders = placement.holders});
+  const Index k = placement.data_fragments, narrow = k + kNarrowCode.parity;
+  if (k == 1) {
+    placement.holders = nodes_of({.holders = placement.holders});
+  } else if (k <= kNarrowCode.data && std::ssize(placement.holders) > narrow) {
+    const auto first = placement.holders.begin(), further = std::next(first, narrow);
+    if (std::all_of(further, placement.holders.end(), std::mem_fn(&NodeName::empty)))
+      placement.holders = std::vector<NodeName>(first, further);
+  }
   if (placement.holders.empty()) placement.data_fragments = 0;
   return placement;
 }
@@ -91,6 +104,7 @@ class Planner {
         means_(means),
         present_(protection_at(sound_, means.sites)),
         goal_{std::max(present_.workers, means.goal.workers), present_.rack || means.goal.rack},
+        kept_(weakest(present_, means.most_kept)),
         start_(checksum(bytes_of(std::span(&salt, 1))) / 2),
         leaving_(leaving_in(named_)),
         best_merit_(merit_of(present_, named_)) {}
@@ -98,14 +112,11 @@ class Planner {
   std::optional<Placement> plan() {
     if (is_perfect()) return std::nullopt;
     const std::vector<NodeName> owners = possible_owners();
-    std::vector<Index> shapes;
-    if (!named_.holders.empty()) shapes.push_back(named_.data_fragments);
-    for (Index k = kNarrowCode.data; k >= 1; --k)
-      if (k != named_.data_fragments) shapes.push_back(k);
     for (const std::vector<NodeName>& dropped : ways_to_leave())
-      for (const Index k : shapes)
+      for (const Code code : possible_codes())
         for (const NodeName& owner : owners)
-          if (!is_perfect() && !has(dropped, owner)) weigh(build(owner, k, dropped));
+          if (best_merit_ < merit_of(goal_, {.data_fragments = code.data}) && !has(dropped, owner))
+            weigh(build(owner, code, dropped));
     return best_;
   }
 
@@ -113,18 +124,43 @@ class Planner {
   // Full protection comes before leaving a site, and that before what a wide code adds.
   using Merit = std::tuple<Index, bool, Index, Index>;
 
+  // Its own comes first, with more parity if the goal takes that.
+  std::vector<Code> possible_codes() const {
+    const Index own = named_.data_fragments;
+    const bool widens = goal_.workers > kFullProtection.workers;
+    const bool must_stay_wide = kept_.workers > kFullProtection.workers;
+    std::vector<Code> codes;
+    if (!named_.holders.empty()) codes.push_back({own, (widens ? kWideCode : kNarrowCode).parity});
+    const auto add_from = [&](Code code, Index fewest) {
+      for (; code.data >= fewest; --code.data)
+        if (code.data != own) codes.push_back(code);
+    };
+    if (must_stay_wide || (widens && own <= 1)) {
+      add_from(kWideCode, kWideCode.data);
+      add_from(kWidenedCode, must_stay_wide ? 1 : 2);
+    }
+    if (!must_stay_wide) add_from(kNarrowCode, 1);
+    return codes;
+  }
+
   std::vector<NodeName> leaving_in(const Placement& placement) const {
     return nodes_of(only_where(
         placement, [&](const NodeName& node) { return is_leaving(means_.sites, node); }));
   }
 
+  // Replaced fragments stay on their disks. So a shard that has some is not coded anew for the sake
+  // of more than full protection, which further parity can give.
   Merit merit_of(const Protection& protection, const Placement& placement) const {
-    const Protection wanted = weakest(protection, goal_);
-    return {up_to_full(wanted).workers, wanted.rack, -std::ssize(leaving_in(placement)),
-            wanted.workers};
+    const Protection wanted = weakest(protection, goal_), full = up_to_full(wanted);
+    const bool recodes =
+        named_.data_fragments > 1 && placement.data_fragments != named_.data_fragments;
+    return {full.workers, full.rack, -std::ssize(leaving_in(placement)),
+            (recodes ? full : wanted).workers};
   }
 
-  bool is_perfect() const { return best_merit_ == merit_of(goal_, {}); }
+  bool is_perfect() const {
+    return best_merit_ == merit_of(goal_, {.data_fragments = named_.data_fragments});
+  }
 
   void weigh(const Placement& placement) {
     // A new shape is of no use with empty places, since a narrower one would do better.
@@ -132,8 +168,7 @@ class Planner {
     if (k > 1 && k != named_.data_fragments && has(placement.holders, "")) return;
     const Protection protection = protection_at(placement, means_.sites);
     const Merit merit = merit_of(protection, placement);
-    if (protection.workers < 0 || !(protection >= up_to_full(present_)) || merit <= best_merit_)
-      return;
+    if (protection.workers < 0 || !(protection >= kept_) || merit <= best_merit_) return;
     best_merit_ = merit;
     best_ = trimmed(placement);
   }
@@ -206,11 +241,13 @@ class Planner {
     }
   }
 
-  Placement build(const NodeName& owner, Index k, const std::vector<NodeName>& dropped) const {
-    Placement placement = empty_placement(owner, k);
+  Placement build(const NodeName& owner, Code code, const std::vector<NodeName>& dropped) const {
+    const Index k = code.data;
+    const Index whole_copies = std::max(up_to_full(goal_).workers, kept_.workers);
+    Placement placement = empty_placement(owner, code);
     NodeNames& holders = placement.holders;
     const auto lacks_holders = [&] {
-      return count_named(holders) < (k == 1 ? up_to_full(goal_).workers : std::ssize(holders));
+      return has(holders, "") && (k > 1 || count_named(holders) < whole_copies);
     };
     const auto can_take = [&](const NodeName& node) {
       return !copy_on(placement, node) && means_.can_send(owner, node);
@@ -228,7 +265,7 @@ class Planner {
     for (const NodeName& node : nodes_of(named_))
       if (lacks_holders() && is_target(node) && can_take(node))
         enter(placement, node, *copy_on(named_, node));
-    if (k > kNarrowCode.data)
+    if (k > 1 && code.parity > kNarrowCode.parity)
       spread(holders, [&](const NodeName& node) { return is_outside(node) && can_take(node); });
     for (const bool only_outside : {true, false}) {
       for (std::size_t turn = 0; turn < means_.targets.size(); ++turn) {
@@ -248,6 +285,7 @@ class Planner {
   const Means& means_;
   Protection present_;
   Protection goal_;
+  Protection kept_;  // none of this is given up
   std::size_t start_;
   std::vector<NodeName> leaving_;
   Merit best_merit_;
@@ -300,7 +338,7 @@ Placement assemble(Copies copies, const Sites& sites) {
   for (const auto& [node, kind] : copies)
     shapes.insert(std::clamp<Index>(kind.data_fragments, 1, kWideCode.data));
   for (const Index k : shapes) {
-    Placement placement = empty_placement("", k);
+    Placement placement = empty_placement("", widest_code_with(k));
     for (const bool only_outside : {true, false})
       for (const bool may_displace : {false, true})
         for (const auto& [node, kind] : ordered) {
@@ -323,7 +361,7 @@ Placement settle(const Placement& before, const Placement& planned,
   });
   const bool is_complete = after == planned;
   after.data_fragments = data_fragments_of(planned);
-  while (std::ssize(after.holders) < code_with(after.data_fragments).fragments())
+  while (std::ssize(after.holders) < widest_code_with(after.data_fragments).fragments())
     after.holders.push_back("");
   for (const bool leaves : {true, false})
     for (const NodeName& node : nodes_of(before))

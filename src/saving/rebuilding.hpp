@@ -29,7 +29,8 @@ struct Means {
   std::span<const NodeName> targets;  // sorted; the sites that can take new copies
   std::function<bool(const NodeName& owner)> can_own;
   std::function<bool(const NodeName& owner, const NodeName& holder)> can_send;
-  Protection goal;  // more than this is not worth a repair
+  Protection goal;                         // more than this is not worth a repair
+  Protection most_kept = kFullProtection;  // up to this, nothing that the shard has is given up
 };
 
 // Nothing if the placement has no place for that node.
@@ -41,9 +42,9 @@ Placement only_where(Placement placement, const std::function<bool(const NodeNam
 
 Protection protection_at(const Placement& placement, const Sites& sites);
 
-// The best placement that can be made of sound copies and new ones. It gives up none of full
-// protection, and either gains some or has fewer copies on sites that are leaving; or else there is
-// none. The code's shape changes only if that is better. `salt` spreads different shards' choices.
+// The best placement that can be made of sound copies and new ones. It either gains protection or
+// has fewer copies on sites that are leaving; or else there is none. The count of data fragments
+// changes only if that is better. `salt` spreads different shards' choices.
 std::optional<Placement> plan_rebuilding(const Holdings& holdings, const Means& means, Index salt);
 
 // The best placement that can be made of copies that exist. The earlier ones are preferred.

@@ -2,6 +2,7 @@
 #include "leader/weak_saves.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/fallback.hpp"
 
 namespace millrace::model {
 namespace {
@@ -53,6 +54,78 @@ TEST_F(FormerHolders, OnceTheyReturnStatusNoLongerSaysThatTheSaveCannotBeMadeWho
     }
     ASSERT_LT(world_.now, limit) << reason();
   }
+}
+
+TEST_F(FormerHolders, OneIsNotShownAsDrainedWhileTheSaveMayNeedItsFiles) {
+  const auto view = [&] { return world_.leader().workers()[3]; };
+  world_.machines.start(world_.machine(3));
+  world_.run_for(3);
+  world_.ask("drain", "w0003");
+  EXPECT_EQ(view()["state"], "draining");
+  world_.replace_leader(0);
+  for (Index tick = 0; tick < 100; ++tick) {
+    world_.tick();
+    ASSERT_EQ(view()["state"], "draining");
+  }
+  EXPECT_THAT(view().value("note", ""), HasSubstr("job 1"));
+  for (Index number = 4; number < 8; ++number) world_.machines.start(world_.machine(number));
+  world_.run_until([&] { return view()["state"] == "drained"; }, 100);
+  world_.machines.wipe(world_.machine(3));
+  world_.run_until([&, shown = world_.seen[job_].step] { return world_.seen[job_].step > shown; },
+                   60);
+}
+
+TEST_F(WeakSaves, TheWorkersOfTheOnlyWayToALostSaveAreNamedAndCannotBeRemoved) {
+  save_alone();
+  pause();
+  lose_own_disk();
+  world_.machines.start(world_.machine(0));
+  world_.run_for(30);
+  EXPECT_THAT(warnings(), HasSubstr("w0001, w0002"));
+  EXPECT_EQ(world_.ask("remove", "w0001").status, 400);
+}
+
+TEST(CalledOffRepairs, TheirTargetsAreRememberedAsHolders) {
+  World world(14, 1);
+  const JobId job = world.submit(small_case(1, 10));
+  world.run_until(job, "finished", 30);
+  const DatasetId save = *progress_of(world.store, job)->save;
+  const std::size_t copies = world.store.written.at(save).size();
+  Machine& owner = world.machine(0);
+  world.crash(world.machine(1));
+  world.run_until([&] { return !owner.repairs.empty(); }, 30);
+  owner.mute_until = kForEver;
+  world.run_until([&] { return world.store.written.at(save).size() > copies; }, 5);
+  for (auto& [name, machine] : world.machines.all) world.crash(machine);
+  world.run_for(30);
+  const auto record =
+      leader::unpack<leader::DatasetRecord>(world.store.state.files.at(leader::dataset_key(save)));
+  for (const auto& [node, copy] : world.store.written.at(save))
+    EXPECT_TRUE(leader::has_copy(record.manifest, node) || record.copies.is_former_holder(node));
+}
+
+// The second save was weak, and a repair has only just made it safe.
+TEST(Fallbacks, ASaveThatLetsAnEarlierOneGoIsAtOnceKnownToHaveBeenAsSafe) {
+  leader::Cluster cluster;
+  for (const NodeName name : {"a", "b", "c", "d"}) {
+    cluster.workers[name].record.info.name = name;
+    cluster.workers[name].heard = true;
+  }
+  leader::Job& job = cluster.jobs["1"];
+  job.id = "1";
+  job.next.spec = std::make_shared<leader::JobSpec>();
+  const Placement safe{"a", 1, std::vector<NodeName>{"b", "c", "d"}};
+  const auto save = [&](Index step, const Placement& placement) -> leader::Dataset& {
+    const DatasetId id{job.id, Attempt(1), Step(step)};
+    leader::Dataset& dataset = leader::add_dataset(cluster, {{id, {}, {{.placement = placement}}}});
+    leader::advance_save(cluster, job, id, {.step = id.step});
+    return dataset;
+  };
+  save(1, safe);
+  save(2, {"a"}).next.manifest.shards[0].placement = safe;
+  save(3, {"a"});
+  ASSERT_EQ(job.progress().fallbacks.size(), 1);
+  EXPECT_EQ(job.progress().fallbacks[0].protection, kFullProtection);
 }
 
 }  // namespace

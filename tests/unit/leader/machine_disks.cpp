@@ -1,6 +1,7 @@
 // What the modelled disks hold, and how shards and their copies get there.
 #include "analysis/records/records.hpp"
 #include "leader/machine_model.hpp"
+#include "saving/placement.hpp"
 
 namespace millrace::model {
 namespace {
@@ -135,6 +136,9 @@ ProtectResult Machines::protect(Machine& owner, const ProtectTask& task) {
     holder.disk.insert(copy);
     store_.written[task.dataset].emplace(node, copy);
   }
+  const auto is_sound = [&](auto& node) { return std::ranges::count(result.sound, node) > 0; };
+  if (task.only_checks && !is_readable(task.record.placement, is_sound))
+    result.unverified.swap(result.sound);
   return result;
 }
 

@@ -1,9 +1,9 @@
 // A large cluster's saves have the wide code, keep it, and hold nothing up for it.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "cluster/leader/state/records.hpp"
 #include "cluster/leader/state/shard_table.hpp"
+#include "leader/protection_audit.hpp"
 #include "leader/running_job.hpp"
 #include "saving/rebuilding.hpp"
 
@@ -31,6 +31,12 @@ struct WideJob {
       world.ask("drain", world.machine(n).info.name);
     for (Index n = numbers.begin; n < numbers.end; ++n)
       world.run_until([&] { return world.leader().workers()[n]["state"] == "drained"; }, 60);
+  }
+  void stop(Range numbers) {
+    for (Index n = numbers.begin; n < numbers.end; ++n) world.crash(world.machine(n));
+  }
+  void start(Range numbers) {
+    for (Index n = numbers.begin; n < numbers.end; ++n) world.machines.start(world.machine(n));
   }
 
   World world;
@@ -83,29 +89,66 @@ TEST(WideCode, PlacesThatADrainLeftEmptyAreFilledWhenItIsUndone) {
   run.world.run_until([&] { return run.protection()["workers"] == 6; }, 30);
 }
 
-TEST(WideCode, SavesGoOnWithNoFallbackWhileTheClusterIsJustTooSmall) {
+TEST(WideCode, SavesStayWideWithNoFallbackWhileUpToTenWorkersAreOff) {
+  for (const Index off : {1, 4, 10}) {
+    WideJob run(24, 2, kEndless);
+    run.stop({24 - off, 24});
+    const Index saved = run.world.seen[run.job].saved_step;
+    run.world.run_for(9);
+    EXPECT_GT(run.world.seen[run.job].saved_step, saved);
+    EXPECT_EQ(run.protection()["workers"], 6);
+    run.world.run_until([&] { return run.world.store.manifests.size() == 1; }, 5);
+  }
+}
+
+TEST(WideCode, AWideSaveStaysWhileNarrowOnesFollowIt) {
   WideJob run(24, 2, kEndless);
-  EXPECT_EQ(run.protection()["workers"], 6);
-  run.destroy_copies(1);
-  const Index saved = run.world.seen[run.job].saved_step;
-  run.world.run_for(9);
-  EXPECT_GT(run.world.seen[run.job].saved_step, saved);
+  const auto fallbacks = [&] { return progress_of(run.world.store, run.job)->fallbacks; };
+  run.stop({12, 24});
+  run.world.run_for(60);
   EXPECT_EQ(run.protection()["workers"], 3);
-  run.world.run_until([&] { return run.world.store.manifests.size() == 1; }, 5);
+  ASSERT_FALSE(fallbacks().empty());
+  EXPECT_EQ(fallbacks()[0].protection->workers, 6);
+  EXPECT_THAT(run.world.status(run.job)["warnings"].dump(), testing::HasSubstr("kept meanwhile"));
+  run.start({12, 24});
+  run.world.run_until([&] { return fallbacks().empty(); }, 30);
 }
 
-TEST(WideCode, ANarrowSaveIsRepairedInItsOwnCodeOnceTheClusterHasGrown) {
-  WideJob run(12, 4);
-  for (Index n = 0; n < 20; ++n) run.world.machines.add();
-  run.world.run_for(30);
-  run.destroy_copies(3);
-  run.world.run_for(30);
-  EXPECT_TRUE(run.world.machines.is_whole(run.manifest()));
-  for (const ShardRecord& shard : run.manifest().shards)
-    EXPECT_EQ(storage_factor(shard.placement), 2.25);
+TEST(WideCode, ADrainCostsNothingWhileTheListedWorkersAreEnough) {
+  WideJob run(30, 4);
+  run.stop({21, 30});
+  run.world.run_for(60);
+  ASSERT_EQ(run.protection()["workers"], 6);
+  run.drain({0, 2});
+  EXPECT_EQ(run.protection()["workers"], 6);
 }
 
-TEST(WideCode, KnownIssueWhatWasRepairedInAShortageKeepsTheNarrowCode) {
+TEST(WideCode, WideRecordsAreNotJoinedOnceTheClusterIsSmall) {
+  World world(24, 1);
+  Case settings = small_case(1, kEndless, 40);
+  settings.output.probes = {{1, 0, 1}};
+  world.submit(settings);
+  world.run_until([&] { return world.store.kept.size() == 3; }, 60);
+  const std::set<DatasetId> wide = world.store.kept;
+  world.ask("drain", "w0023");
+  world.run_for(200);
+  EXPECT_THAT(world.store.kept, testing::IsSupersetOf(wide));
+  EXPECT_LT(world.store.kept.size(), 12);
+}
+
+TEST(WideCode, ANarrowSaveGetsMoreParityOnceTheClusterHasGrown) {
+  for (const auto& [workers, files] : {std::pair(12, 14), {6, 9}, {4, 24}}) {
+    WideJob run(workers, 1);
+    for (Index n = workers; n < 24; ++n) run.world.machines.add();
+    run.world.run_for(30);
+    EXPECT_EQ(run.protection()["workers"], 6);
+    EXPECT_EQ(run.world.store.written.at(run.manifest().id).size(), files);
+    run.destroy_copies(6);
+    EXPECT_TRUE(run.world.machines.exists(run.manifest()));
+  }
+}
+
+TEST(WideCode, WhatWasRepairedInAShortageIsWidenedAfterIt) {
   WideJob run(30, 4);
   ASSERT_EQ(run.protection()["workers"], 6);
   run.drain({0, 20});
@@ -116,8 +159,7 @@ TEST(WideCode, KnownIssueWhatWasRepairedInAShortageKeepsTheNarrowCode) {
     run.world.ask("drain", run.world.machine(n).info.name, {{"undo", true}});
   }
   run.world.run_for(100);
-  const Index losses = run.protection()["workers"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(losses, 6), "Which is: 3");
+  EXPECT_EQ(run.protection()["workers"], 6);
 }
 
 TEST(ShardTable, HasTheBytesThatWereFirstStored) {

@@ -59,6 +59,17 @@ TEST(Placement, SurvivesThreeWorkersOrARackOrElseTheMostThatTheNodesAllow) {
   }
 }
 
+TEST(Placement, ALargeClusterSurvivesSixWorkersWhateverItsRacks) {
+  for (Index large = 2; large <= 22; ++large) {
+    std::vector<Index> unlabelled(kNodesForWideCode - large, 1);
+    unlabelled.push_back(large);
+    for (const auto& racks : {unlabelled, {large, kNodesForWideCode - large}}) {
+      const auto nodes = nodes_in_racks(racks);
+      EXPECT_EQ(protection_of(place_shards(names_of(nodes), nodes), nodes), (Protection{6, true}));
+    }
+  }
+}
+
 TEST(Placement, ProtectionAgreesWithTryingEveryLoss) {
   std::mt19937 random(2);
   for (int trial = 0; trial < 1000; ++trial) {

@@ -125,7 +125,8 @@ TEST(Rebuilding, NoSpareFragmentsHideAPlacementThatIsWhole) {
   std::mt19937 random(5);
   const auto nodes = nodes_in_racks(std::vector<Index>(20, 1));
   for (int trial = 0; trial < 2000; ++trial) {
-    const Index k = 2 + trial % (kWideCode.data - 1), places = code_with(k).fragments();
+    const Index k = 2 + trial % (kWideCode.data - 1),
+                places = k + (k > kNarrowCode.data ? kWideCode : kNarrowCode).parity;
     const Index holders = k + trial % 3;
     std::vector<std::pair<NodeName, CopyKind>> copies;
     for (Index n = 0; n < holders; ++n) {

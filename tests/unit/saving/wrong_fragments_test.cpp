@@ -1,7 +1,6 @@
 // A faulty core may compute a wrong fragment, or decode a right one wrongly. Neither is ever used.
 #include <dlfcn.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <atomic>
 #include <random>
@@ -211,14 +210,15 @@ TEST_P(WrongFragmentsOfFormat, ACheckVouchesForNoneIfOneIsWrongAndItCannotTellWh
   EXPECT_THAT(check.damage, IsEmpty());
 }
 
-TEST(WrongFragments, KnownIssueACheckThatCannotReadTheShardVouchesForWrongParity) {
+TEST(WrongFragments, ACheckThatCannotReadTheShardVouchesForNoFragment) {
   Saved saved(6);
   saved.spoil_and_seal(4, 1);
   for (const NodeName& node :
        {NodeName("node00"), saved.holder(0), saved.holder(1), saved.holder(2)})
     saved.cluster.stop(node);
   const ProtectResult check = saved.repair(true, saved.holder(3));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(check.sound, Not(Contains(saved.holder(4)))), "check.sound");
+  EXPECT_THAT(check.sound, IsEmpty());
+  EXPECT_THAT(check.damage, IsEmpty());
 }
 
 TEST_P(WrongFragmentsOfFormat, AFaultyCheckerCondemnsNobody) {

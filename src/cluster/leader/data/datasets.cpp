@@ -521,7 +521,14 @@ void on_restart(Cluster& cluster, Worker& worker, bool has_new_disk) {
 
 void cancel_repair(Cluster& cluster, Dataset& dataset, Rank rank) {
   const auto& [node, id] = dataset.repairs.at(rank);
-  cluster.workers.at(node).repairs.erase(id);
+  const ProtectTask task = std::move(cluster.workers.at(node).repairs.extract(id).mapped().task);
+  const Placement& named = find_shard(dataset.next.manifest, rank)->placement;
+  for (const NodeName& target : nodes_of(task.record.placement)) {
+    if (task.only_checks || has_copy(named, target) || dataset.next.copies.is_former_holder(target))
+      continue;
+    dataset.next.copies.add_former_holder(target);
+    dataset.mended = true;
+  }
   dataset.repairs.erase(rank);
 }
 

@@ -96,6 +96,7 @@ void excuse_missing(Cluster& cluster, const NodeName& node, std::span<const Data
 // Even a disk that has kept its id may have gone back in time, so its copies are checked at once.
 void on_restart(Cluster& cluster, Worker& worker, bool has_new_disk);
 
+// Ends it, whether or not it is done. Those that it may have written to become former holders.
 void cancel_repair(Cluster& cluster, Dataset& dataset, Rank rank);
 
 // A job's fallback that nothing else needs.

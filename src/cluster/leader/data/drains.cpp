@@ -1,6 +1,7 @@
 #include "cluster/leader/data/drains.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/machines/claims.hpp"
 #include "cluster/leader/machines/disks.hpp"
@@ -9,16 +10,6 @@
 
 namespace millrace::leader {
 namespace {
-
-bool names(const Cluster& cluster, const Dataset& dataset, const NodeName& node) {
-  const auto is_sent = [&](const auto& entry) {
-    const auto& [runner, id] = entry.second;
-    return has_copy(cluster.workers.at(runner).repairs.at(id).task.record.placement, node);
-  };
-  if (holds_only_lost_slabs(cluster, dataset, node) && dataset.repairs.empty()) return false;
-  return dataset.nodes.contains(node) || std::ranges::any_of(dataset.repairs, is_sent) ||
-         !shards_on(dataset, node).empty();
-}
 
 bool saves_on(const Job& job, const NodeName& node) {
   return job.run && std::ranges::any_of(job.placements, [&](const Placement& placement) {
@@ -39,37 +30,30 @@ bool has_copies_to_rescue(const Cluster& cluster, const Worker& worker) {
   });
 }
 
-bool holds_only_lost_slabs(const Cluster& cluster, const Dataset& dataset, const NodeName& node) {
-  const auto is_of_use = [&](const ShardRecord& slab) {
-    return has_copy(slab.placement, node) && has_slab(cluster, &dataset, slab.rank);
-  };
-  return is_unclaimed_upload(cluster, dataset) &&
-         std::ranges::none_of(dataset.next.manifest.shards, is_of_use) &&
-         (!dataset.durable || std::ranges::none_of(dataset.durable->manifest.shards, is_of_use));
-}
-
 bool is_in_use(const Cluster& cluster, const Worker& worker) {
   const NodeName& name = worker.name();
   return worker.claim || is_in_takeover(cluster, worker) || !worker.repairs.empty() ||
-         std::ranges::any_of(cluster.datasets,
-                             [&](auto& entry) { return names(cluster, entry.second, name); }) ||
+         std::ranges::any_of(
+             cluster.datasets,
+             [&](auto& entry) { return needs_worker(cluster, entry.second, worker); }) ||
          std::ranges::any_of(cluster.jobs,
                              [&](auto& entry) { return saves_on(entry.second, name); });
 }
 
 std::optional<std::string> why_still_draining(const Cluster& cluster, const Worker& worker) {
   if (!worker.record.drained) return std::nullopt;
-  const Protection elsewhere = best_protection(cluster.storage);
+  const Protection elsewhere = best_protection(cluster.storage, size_of(cluster));
+  const Protection most_kept = most_that_is_kept(most_that_is_asked(cluster));
   for (const auto& [id, dataset] : cluster.datasets) {
-    if (!dataset.nodes.contains(worker.name()) || !dataset.protection) continue;
+    if (!dataset.protection || !needs_worker(cluster, dataset, worker)) continue;
     const std::string_view what = id.kind == DatasetKind::upload ? "upload" : "job";
-    if (is_unreadable(dataset) && names(cluster, dataset, worker.name()))
+    if (is_unreadable(dataset))
       return fmt::format(
           "data of {0} {1} that it was given cannot be made whole, and so not moved; bring back "
           "the machines that have the rest, or delete that {0}",
           what, id.job);
     if (worker.is_doomed()) continue;
-    if (dataset.repairs.empty() && !(elsewhere >= up_to_full(*dataset.protection)))
+    if (dataset.repairs.empty() && !(elsewhere >= weakest(most_kept, *dataset.protection)))
       return fmt::format(
           "the other workers that have room cannot protect the data of {} {} as well; add a worker "
           "or free a disk, or else stop it and `millrace node remove` it to accept less protection",

@@ -2,6 +2,7 @@
 
 #include "cluster/leader/data/cover.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -13,11 +14,6 @@ namespace {
 // For so long a job lacks room to save, rather than give up the way to lost output.
 constexpr double kLongestCrampedSeconds = 600;
 
-Protection best_without(const Cluster& cluster, const Worker* absent) {
-  return best_protection(nodes_where(
-      cluster, [&](const Worker& worker) { return !worker.record.drained && &worker != absent; }));
-}
-
 // A worker that is being drained still counts for a job whose last save it holds, while it is up.
 Protection best_for(const Cluster& cluster, const Job& job) {
   const Dataset* const last = dataset_of(cluster, job, job.progress().last_save());
@@ -27,33 +23,28 @@ Protection best_for(const Cluster& cluster, const Job& job) {
   }));
 }
 
-// Sets what is sure of the data that would stay against all that the other might still give.
+// Weighs a job's fallbacks against what follows them.
 class Scales {
  public:
   Scales(const Cluster& cluster, const Job& job)
       : cluster_(cluster),
         job_(job),
-        up_(up_nodes(cluster)),
-        listed_(listed_nodes(cluster)),
         output_(output_of(cluster, job)),
-        best_(best_for(cluster, job)) {}
+        needs_(cluster, best_for(cluster, job), up_nodes(cluster)) {}
 
-  // A repair leaves the copies of absent workers out of the manifest, and finds them again if they
-  // are needed. So a fallback may be as safe as it ever was.
   Protection wanted_of(const SavePoint& fallback) const {
-    const Protection once = weakest(fallback.protection.value_or(best_), best_);
-    const Dataset* const dataset = dataset_of(cluster_, job_, fallback);
-    if (dataset == nullptr) return once;
-    return strongest(once, up_to_full(protection_on(dataset->next, listed_)));
+    return needs_.wanted_for(dataset_of(cluster_, job_, fallback), fallback.protection);
   }
 
-  bool is_needless(const SavePoint& fallback) const {
+  // A later save that makes it needless, if there is one.
+  std::optional<DatasetId> heir_of(const SavePoint& fallback) const {
     const Protection wanted = wanted_of(fallback);
-    return std::ranges::any_of(job_.progress().save_points(), [&](const SavePoint& later) {
-      return later.save && later.save != fallback.save && later.row.step >= fallback.row.step &&
-             std::ranges::all_of(successors(later, fallback),
-                                 [&](const Dataset* dataset) { return gives(dataset, wanted); });
-    });
+    const auto will_do = [&](const Dataset* dataset) { return needs_.gives(dataset, wanted); };
+    for (const SavePoint& later : job_.progress().save_points())
+      if (later.save && later.save != fallback.save && later.row.step >= fallback.row.step &&
+          std::ranges::all_of(successors(later, fallback), will_do))
+        return later.save;
+    return std::nullopt;
   }
 
   // The workers whose copies of `fallback` this job can do without.
@@ -66,12 +57,6 @@ class Scales {
   }
 
  private:
-  // Copies on a worker that has restarted count once they are checked.
-  bool gives(const Dataset* dataset, const Protection& wanted) const {
-    return dataset != nullptr && (!dataset->protection || *dataset->protection >= wanted) &&
-           protection_on(dataset->next, up_) >= wanted;
-  }
-
   // What the job needs in place of `fallback`, if it keeps `later`.
   std::vector<const Dataset*> successors(const SavePoint& later, const SavePoint& fallback) const {
     std::vector<const Dataset*> needed = output_;
@@ -92,10 +77,8 @@ class Scales {
 
   const Cluster& cluster_;
   const Job& job_;
-  std::vector<StorageNode> up_;
-  std::vector<StorageNode> listed_;
   std::vector<const Dataset*> output_;
-  Protection best_;
+  Needs needs_;
 };
 
 // One at a time, since each may be the reason that another can go.
@@ -111,10 +94,23 @@ void drop_fallbacks(Cluster& cluster, Job& job, const std::function<bool(const S
   }
 }
 
+// It may lose a holder before its protection is next noted, and must not then pass for a weak one.
+void inherit(Progress& progress, const DatasetId& heir, const Protection& protection) {
+  const auto raise = [&](const std::optional<DatasetId>& save, std::optional<Protection>& had) {
+    if (save == heir && had) had = strongest(*had, protection);
+  };
+  raise(progress.save, progress.saved_protection);
+  for (SavePoint& point : progress.fallbacks) raise(point.save, point.protection);
+}
+
 void drop_needless_fallbacks(Cluster& cluster, Job& job) {
   if (job.progress().fallbacks.empty()) return;
   const Scales scales(cluster, job);
-  drop_fallbacks(cluster, job, [&](const SavePoint& each) { return scales.is_needless(each); });
+  drop_fallbacks(cluster, job, [&](const SavePoint& each) {
+    const std::optional<DatasetId> heir = scales.heir_of(each);
+    if (heir) inherit(job.progress(), *heir, scales.wanted_of(each));
+    return heir.has_value();
+  });
 }
 
 void note_protection(Cluster& cluster, const Job& job, const std::optional<DatasetId>& save,
@@ -269,10 +265,8 @@ void tend_fallbacks(Cluster& cluster, Job& job) {
   watch_room(cluster, job);
 }
 
-Protection most_that_is_asked(const Cluster& cluster) { return best_without(cluster, nullptr); }
-
 bool keeps_up_what_is_asked(const Cluster& cluster, const Worker& worker, const Protection& best) {
-  const Protection rest = best_without(cluster, &worker);
+  const Protection rest = most_that_is_asked(cluster, &worker);
   if (rest >= best) return false;
   for (const Job* job : users_jobs(cluster))
     for (const SavePoint& point : job->progress().save_points())

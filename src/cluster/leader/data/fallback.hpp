@@ -24,9 +24,6 @@ void make_room_for_saves(Cluster& cluster, Job& job);
 // Lets go of what has become needless. To be called every second or so.
 void tend_fallbacks(Cluster& cluster, Job& job);
 
-// What all the listed workers could give, apart from those that are drained.
-Protection most_that_is_asked(const Cluster& cluster);
-
 // Whether some save has been safer than the other listed workers could make the next. It could give
 // way to a weaker one if this worker left the list. `best` is `most_that_is_asked`.
 bool keeps_up_what_is_asked(const Cluster& cluster, const Worker& worker, const Protection& best);

@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/machines/disks.hpp"
+#include "cluster/leader/machines/health.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -53,8 +54,9 @@ double room_for_copies(const Cluster& cluster, double bytes) {
 // Where every worker would take a whole copy, an idle one that cannot is passed over, as a full one
 // is. But most must be able to.
 double copies_of(const Cluster& cluster, double bytes) {
-  const double copies =
-      storage_factor(place_shards({&cluster.storage.front().name, 1}, cluster.storage).front());
+  const double copies = storage_factor(
+      place_shards({&cluster.storage.front().name, 1}, cluster.storage, {}, size_of(cluster))
+          .front());
   if (copies < static_cast<double>(cluster.storage.size())) return copies;
   double able = 0;
   for (const auto& [host, disk] : disks_of(cluster))

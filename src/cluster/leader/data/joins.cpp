@@ -2,9 +2,9 @@
 
 #include "analysis/records/records.hpp"
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/data/join_manifests.hpp"
 #include "cluster/leader/data/kept_copies.hpp"
+#include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/rewrites.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/data/splits.hpp"
@@ -34,6 +34,14 @@ RecordsIndex index_of(const Manifest& records) {
   return RecordsIndex::decoded(records.header.scalars.at("records"));
 }
 
+// No join could be as safe, since the cluster has been made small.
+bool is_wider_than_a_join(const Cluster& cluster, const Manifest& part) {
+  const auto is_wide = [](const ShardRecord& shard) {
+    return depth_of(shard.placement) > kFullProtection.workers;
+  };
+  return size_of(cluster) < kNodesForWideCode && std::ranges::any_of(part.shards, is_wide);
+}
+
 // Records after a fallback, or after the kept copy, stay as their solvers wrote them, so that a
 // rebuild can make them again. Once the target has fallen far behind, those that it has stay
 // instead, so that they can be fetched.
@@ -41,6 +49,7 @@ Candidate candidate_of(const Cluster& cluster, const Job& job, const Dataset& da
                        bool waits_for_target) {
   Candidate candidate{&dataset.next.manifest};
   if (dataset.id().step > job.durable->progress.earliest() || is_unreadable(dataset) ||
+      is_wider_than_a_join(cluster, dataset.next.manifest) ||
       waits_for_target != (generation_with(cluster, job, dataset.id()) != nullptr))
     return candidate;
   try {
@@ -159,6 +168,8 @@ bool drive(Cluster& cluster, const Job* job, Join& join) {
   if (parts.empty() || (generation_with(cluster, *job, parts.front()->id) != nullptr &&
                         !joins_wait_for_target(cluster, *job)))
     return false;
+  for (const Manifest* part : parts)
+    if (is_wider_than_a_join(cluster, *part)) return false;
   if (const Dataset* const made = find(cluster.datasets, join.id())) return !is_unreadable(*made);
   call_off_lost_tasks(cluster, join);
   return !job->run || begin_shards(cluster, *job, join, [&](Index number) {
@@ -176,18 +187,14 @@ void let_parts_go(Cluster& cluster) {
           stop_keeping(cluster, part);
 }
 
-// What is sure of it, against all that any part may still give. A repair leaves the copies of
-// absent workers out of the manifest, so a part with former holders may be as safe as any can be.
+// A part without former holders has no copies but those that its manifest names.
 bool is_as_safe_as_its_parts(const Cluster& cluster, const Dataset& joined) {
-  const auto staying = nodes_where(
-      cluster, [](const Worker& worker) { return !worker.record.down && !worker.record.drained; });
-  const Protection sure = weakest(joined.protection.value(), protection_on(joined.next, staying));
-  const std::vector<StorageNode> listed = listed_nodes(cluster);
-  const bool is_safest = sure >= most_that_is_asked(cluster);
+  const Needs needs(cluster, most_that_is_asked(cluster), staying_nodes(cluster));
   return std::ranges::all_of(joined.next.replaces, [&](const DatasetId& id) {
-    const DatasetRecord& part = cluster.datasets.at(id).next;
-    return sure >= up_to_full(protection_on(part, listed)) &&
-           (is_safest || part.copies.former_holders().empty());
+    const Dataset& part = cluster.datasets.at(id);
+    std::optional<Protection> had;
+    if (part.next.copies.former_holders().empty()) had.emplace();
+    return needs.gives(&joined, needs.wanted_for(&part, had));
   });
 }
 

@@ -7,11 +7,13 @@ namespace millrace::leader {
 std::vector<Placement> place_within_reach(const Cluster& cluster, std::span<const NodeName> owners,
                                           const std::vector<StorageNode>& nodes,
                                           std::span<const StorageNode> others) {
-  std::vector<Placement> placements = place_shards(owners, nodes, others);
+  const Index size = size_of(cluster);
+  std::vector<Placement> placements = place_shards(owners, nodes, others, size);
   for (Placement& placement : placements) {
     const Worker& owner = cluster.workers.at(placement.owner);
     if (!reaches_all(owner, placement))
-      placement = place_shards({&owner.name(), 1}, within_reach(owner, nodes), others).front();
+      placement =
+          place_shards({&owner.name(), 1}, within_reach(owner, nodes), others, size).front();
   }
   return placements;
 }

@@ -1,8 +1,9 @@
 #include "cluster/leader/data/removal.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/drains.hpp"
 #include "cluster/leader/data/fallback.hpp"
+#include "cluster/leader/data/needs.hpp"
+#include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/machines/claims.hpp"
 #include "cluster/leader/machines/health.hpp"
 
@@ -12,21 +13,32 @@ namespace {
 constexpr double kForgetAfterSeconds = 7 * 24 * 3600;
 constexpr double kForgetDoomedAfterSeconds = 600;
 
-// There is nothing to wait for once the others can do no better.
-bool awaits_rebuilding(const Cluster& cluster, const Dataset& dataset, const NodeName& node) {
-  const bool is_unreadable = dataset.protection && dataset.protection->workers < 0;
-  const bool may_have_some =
-      dataset.nodes.contains(node) || (is_unreadable && dataset.next.copies.is_former_holder(node));
-  if (!may_have_some || is_only_in_reserve(cluster, dataset) ||
-      (is_unreadable && has_fallback(cluster, dataset.id())))
+// Whether a job keeps the dataset as a fallback, and has lost something that no fallback within
+// reach leads to.
+bool is_way_to_lost_data(const Cluster& cluster, const Dataset& dataset) {
+  for (const Job* job : users_jobs(cluster))
+    for (const SavePoint& point : job->progress().fallbacks) {
+      if (dataset_of(cluster, *job, point) != &dataset) continue;
+      std::vector<const Dataset*> later = output_of(cluster, *job);
+      later.push_back(dataset_of(cluster, *job, job->progress().last_save()));
+      for (const Dataset* each : later)
+        if (each != nullptr && each->id().step > point.row.step && is_unreadable(*each) &&
+            !has_fallback(cluster, each->id()))
+          return true;
+    }
+  return false;
+}
+
+// Whoever removes a worker accepts what the others can give, but never a loss.
+bool awaits_rebuilding(const Cluster& cluster, const Dataset& dataset, const Worker& worker) {
+  if (!needs_worker(cluster, dataset, worker)) return false;
+  if (!dataset.protection) return true;
+  if ((is_only_in_reserve(cluster, dataset) && !is_way_to_lost_data(cluster, dataset)) ||
+      (is_unreadable(dataset) && has_fallback(cluster, dataset.id())))
     return false;
-  const std::vector<StorageNode> rest = nodes_where(
-      cluster, [](const Worker& other) { return !other.record.down && !other.record.drained; });
-  if (dataset.protection &&
-      weakest(*dataset.protection, protection_on(*dataset.durable, up_nodes(cluster))) >=
-          best_protection(rest))
-    return false;
-  return !holds_only_lost_slabs(cluster, dataset, node);
+  const std::vector<StorageNode> rest = staying_nodes(cluster);
+  const Protection best = best_protection(rest, size_of(cluster));
+  return !Needs(cluster, best, up_nodes(cluster)).gives(&dataset, best);
 }
 
 }  // namespace
@@ -36,7 +48,7 @@ std::optional<std::string> reason_to_keep(const Cluster& cluster, const Worker& 
   if (worker.claim || !worker.repairs.empty() || is_in_takeover(cluster, worker))
     return "its work is still being handed over";
   for (const auto& [id, dataset] : cluster.datasets)
-    if (awaits_rebuilding(cluster, dataset, worker.name()))
+    if (awaits_rebuilding(cluster, dataset, worker))
       return fmt::format("data of {} {} that it held has not been rebuilt elsewhere",
                          id.kind == DatasetKind::upload ? "upload" : "job", id.job);
   return std::nullopt;

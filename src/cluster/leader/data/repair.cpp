@@ -1,6 +1,7 @@
 #include "cluster/leader/data/repair.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/data/survey.hpp"
 #include "cluster/leader/data/verdicts.hpp"
@@ -122,7 +123,8 @@ bool Repairer::update_nodes() {
   for (const StorageNode& node : cluster_.storage)
     if (const Site* const site = find(sites_, node.name); site != nullptr && !site->is_leaving)
       targets_.push_back(node.name);
-  best_ = best_protection(staying);
+  best_ = best_protection(staying, size_of(cluster_));
+  most_kept_ = most_that_is_kept(most_that_is_asked(cluster_));
   return true;
 }
 
@@ -225,9 +227,9 @@ bool Repairer::can_go_on(Dataset& dataset, Rank rank) const {
   return false;
 }
 
-// A narrow code is never widened: its fragments would stay, and take half as much disk again.
 Protection Repairer::goal_for(const Placement& placement) const {
-  const Index least = settled_at_ > cluster_.now ? 0 : kFullProtection.workers;
+  const Index least =
+      settled_at_ > cluster_.now ? 0 : std::max(kFullProtection.workers, best_.workers);
   return {std::max(depth_of(placement), least), best_.rack};
 }
 
@@ -253,8 +255,8 @@ bool Repairer::rebuild(Dataset& dataset, const ShardRecord& shard, const Holding
   };
   const Protection goal = goal_for(shard.placement);
   work_left_ -= kWorkOfAPlan + std::ssize(sites_);
-  const std::optional<Placement> plan =
-      plan_rebuilding(holdings, {sites_, targets_, can_own, can_send, goal}, shard.rank.value);
+  const std::optional<Placement> plan = plan_rebuilding(
+      holdings, {sites_, targets_, can_own, can_send, goal, most_kept_}, shard.rank.value);
   if (!plan) return false;
 
   // One that has only just gone, or that a new leader has yet to hear, is soon back or lost.

@@ -40,7 +40,8 @@ class Repairer {
   std::vector<StorageNode> up_;
   Sites sites_;  // up, or only just lost
   std::vector<NodeName> targets_;
-  Protection best_;                                  // that the sites that are not drained allow
+  Protection best_;  // that the sites that are not drained allow
+  Protection most_kept_;
   std::map<NodeName, std::set<DatasetId>> waiting_;  // for a busy worker
 };
 

@@ -72,7 +72,8 @@ bool begin_shards(Cluster& cluster, const Job& job, Rewrite& rewrite,
   }
   if (tasks.empty()) return true;
   auto task = tasks.begin();
-  for (Placement& placement : place_shards(owners, cluster.storage, up_nodes(cluster))) {
+  for (Placement& placement :
+       place_shards(owners, cluster.storage, up_nodes(cluster), size_of(cluster))) {
     Directory& directory = (*task)->directory;
     add_addresses(cluster, placement, directory);
     for (const JoinSource& part : (*task)->parts)

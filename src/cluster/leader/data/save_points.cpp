@@ -13,7 +13,7 @@ const Dataset* dataset_of(const Cluster& cluster, const Job& job, const SavePoin
 
 Protection protection_of(const Cluster& cluster, const Job& job, const SavePoint& point,
                          std::span<const StorageNode> nodes) {
-  if (!point.save && !job.spec().start) return best_protection(nodes);
+  if (!point.save && !job.spec().start) return best_protection(nodes, size_of(cluster));
   const Dataset* const dataset = dataset_of(cluster, job, point);
   return dataset != nullptr ? protection_on(dataset->next, nodes) : Protection{-1, false};
 }

@@ -55,18 +55,19 @@ class Outcome {
         care_(dataset_.care.at(shard_.rank)),
         questioned_(care_.questioned),
         sound_(result.sound.begin(), result.sound.end()),
+        unverified_(result.unverified.begin(), result.unverified.end()),
         failed_(result.failed.begin(), result.failed.end()) {
     if (!result.culprit.empty() && result.culprit != runner.name()) failed_.insert(result.culprit);
   }
 
   void take(const Sites& sites) {
-    cancel_repair(cluster_, dataset_, shard_.rank);
     const bool had_doubts = copies_.has_unchecked();
     const std::set<NodeName> was_bad = bad_copies();
     take_findings();
     for (const NodeName& node : nodes_of(task_.record.placement)) take_verdict(node);
     if (move(sites) || bad_copies() != was_bad || (had_doubts && !copies_.has_unchecked()))
       dataset_.mended = true;
+    cancel_repair(cluster_, dataset_, shard_.rank);
     date_checks(cluster_, dataset_);
     if (has_runner_failed())
       care_.avoided.insert(runner_.name());
@@ -100,9 +101,12 @@ class Outcome {
   }
 
   bool has_runner_failed() const {
+    // Another may reach enough of the copies to tell whether these are right.
+    if (!unverified_.empty() && !is_lost(cluster_, dataset_.next, shard_)) return true;
     if (result_.error.empty()) return false;
     const auto is_unheard = [&](const NodeName& node) { return !is_damaged(node); };
-    if (std::ranges::count_if(failed_, is_unheard) > std::ssize(sound_)) return true;
+    if (std::ranges::count_if(failed_, is_unheard) > std::ssize(sound_) + std::ssize(unverified_))
+      return true;
     if (!task_.only_checks) return !sound_.contains(runner_.name());
     return failed_.empty() || (failed_.contains(runner_.name()) && !is_damaged(runner_.name()));
   }
@@ -124,13 +128,14 @@ class Outcome {
         pass_over_stray(cluster_, dataset_, {shard_.rank, node},
                         copy_on(task_.record.placement, node).value());
     }
-    const bool has_answered = sound_.contains(node) || (is_damaged(node) && task_.only_checks);
+    const bool is_intact = sound_.contains(node) || unverified_.contains(node);
+    const bool has_answered = is_intact || (is_damaged(node) && task_.only_checks);
     if (has_answered) {
       worker->unanswered.clear();
       worker->silent_until = kLongAgo;
     }
     if (questioned_.contains(node)) return;
-    if (is_named(node) && (sound_.contains(node) || is_damaged(node)))
+    if (is_named(node) && (is_intact || is_damaged(node)))
       copies_.mark_checked(shard_.rank, node, sound_.contains(node));
     if (has_answered || !failed_.contains(node) || !worker->up()) return;
     note_failed_copy(cluster_, runner_, node, result_.error);
@@ -155,6 +160,8 @@ class Outcome {
     const Protection due = weakest(protection_at(before.sound, sites),
                                    strongest(protection_at(care_.planned, sites), kFullProtection));
     if (!is_rescue && (protection.workers < 0 || !(protection >= due))) return false;
+    if (depth_of(before.named) > kFullProtection.workers)
+      copies_.note_former_depth(depth_of(before.named));
     shard_.placement = after;
     dataset_.moved.insert(shard_.rank);
     for (const NodeName& node : nodes_of(before.named)) {
@@ -175,6 +182,7 @@ class Outcome {
   ShardCare& care_;
   const std::set<NodeName> questioned_;
   std::set<NodeName> sound_;
+  std::set<NodeName> unverified_;
   std::set<NodeName> failed_;
 };
 

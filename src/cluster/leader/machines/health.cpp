@@ -72,14 +72,16 @@ std::vector<StorageNode> choose_storage(const Cluster& cluster, const StorageBas
                        &StorageNode::name);
     return all;
   };
+  const auto is_weak_without = [&](const std::vector<StorageNode>& more) {
+    return !(best_protection(nodes) >= up_to_full(best_protection(with(more))));
+  };
   // A machine that is cut off accuses sound ones, and must not weaken the saves of all the others.
-  if (!unfit.empty() &&
-      (unfit.size() >= nodes.size() || !(best_protection(nodes) >= best_protection(with(unfit)))))
+  if (!unfit.empty() && (unfit.size() >= nodes.size() || is_weak_without(unfit)))
     nodes = with(unfit);
   // Those that have been told to end would leave a new save hard to read, unless most are going,
   // and no job could go on anyway.
-  if (!stopping.empty() && (stopping.size() > kMostStoppingForEachThatStays * nodes.size() ||
-                            !(best_protection(nodes) >= best_protection(with(stopping)))))
+  if (!stopping.empty() &&
+      (stopping.size() > kMostStoppingForEachThatStays * nodes.size() || is_weak_without(stopping)))
     nodes = with(stopping);
   // A full disk is its own witness, so it counts as lost however many do. But a save that would be
   // the weaker for that waits until the disks have had their say.
@@ -286,18 +288,29 @@ std::vector<StorageNode> up_nodes(const Cluster& cluster) {
   return nodes_where(cluster, [](const Worker& worker) { return !worker.record.down; });
 }
 
+std::vector<StorageNode> staying_nodes(const Cluster& cluster) {
+  return nodes_where(
+      cluster, [](const Worker& worker) { return !worker.record.down && !worker.record.drained; });
+}
+
 std::vector<StorageNode> listed_nodes(const Cluster& cluster) {
   return nodes_where(cluster, [](const Worker&) { return true; });
 }
 
+Index size_of(const Cluster& cluster) {
+  return std::ranges::count_if(cluster.workers,
+                               [](const auto& entry) { return !entry.second.record.drained; });
+}
+
 // A shard in the largest rack has the fewest holders to choose from.
-Protection best_protection(std::span<const StorageNode> nodes) {
+Protection best_protection(std::span<const StorageNode> nodes, Index cluster_size) {
   std::map<std::string_view, Index> sizes;
   for (const StorageNode& node : nodes) ++sizes[node.rack];
+  sizes[""] = 1;
   const auto owner = std::ranges::max_element(
       nodes, {}, [&](const StorageNode& node) { return sizes[node.rack]; });
   if (owner == nodes.end()) return {};
-  return up_to_full(protection_of(place_shards({&owner->name, 1}, nodes), nodes));
+  return protection_of(place_shards({&owner->name, 1}, nodes, {}, cluster_size), nodes);
 }
 
 void add_addresses(const Cluster& cluster, const Placement& placement, Directory& directory) {

@@ -59,11 +59,15 @@ std::vector<StorageNode> within_reach(const Worker& sender, std::vector<StorageN
 
 std::vector<StorageNode> nodes_where(const Cluster& cluster,
                                      const std::function<bool(const Worker&)>& holds);
-std::vector<StorageNode> up_nodes(const Cluster& cluster);  // as far as is known
+std::vector<StorageNode> up_nodes(const Cluster& cluster);       // as far as is known
+std::vector<StorageNode> staying_nodes(const Cluster& cluster);  // up, and not drained
 // A machine that is off may return with its copies, until it is removed.
 std::vector<StorageNode> listed_nodes(const Cluster& cluster);
-// How much of full protection a shard has if it is placed afresh on `nodes`, whichever owns it.
-Protection best_protection(std::span<const StorageNode> nodes);
+// Workers that are down count until they are drained or removed.
+Index size_of(const Cluster& cluster);
+// What a shard survives if it is placed afresh on `nodes`, whichever owns it. `cluster_size` is as
+// for place_shards.
+Protection best_protection(std::span<const StorageNode> nodes, Index cluster_size = 0);
 
 // The storage addresses of those of `placement`'s nodes that may be up.
 void add_addresses(const Cluster& cluster, const Placement& placement, Directory& directory);

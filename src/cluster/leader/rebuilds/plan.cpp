@@ -1,6 +1,7 @@
 #include "cluster/leader/rebuilds/plan.hpp"
 
 #include "cluster/leader/data/kept_copies.hpp"
+#include "cluster/leader/data/repair.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/jobs/recipes.hpp"
 
@@ -37,6 +38,18 @@ std::vector<SavePoint> kept_saves(const Cluster& cluster, const Job& job) {
     if (generation_with(cluster, job, each->save) != nullptr)
       points.push_back({each->save, {.step = each->save.step}});
   return points;
+}
+
+// What the latest fallback up to that step lacks, to add to a sentence.
+std::string absent_source(const Cluster& cluster, const Job& job, Step step) {
+  std::string text;
+  for (const SavePoint& point : job.progress().fallbacks) {
+    const Dataset* const dataset = dataset_of(cluster, job, point);
+    if (point.row.step > step || dataset == nullptr || !dataset->durable) continue;
+    if (const auto why = why_unreadable(cluster, *dataset))
+      text = fmt::format(" ({} {})", name_of(point), *why);
+  }
+  return text;
 }
 
 class Planner {
@@ -116,7 +129,7 @@ class Planner {
     const Step begin_by = latest_beginning(target);
     const std::optional<SavePoint> source = source_by(begin_by);
     if (!source) {
-      obstacle_ = "no earlier save can be read either";
+      obstacle_ = "no earlier save can be read either" + absent_source(cluster_, job_, begin_by);
       return std::nullopt;
     }
     std::optional<Plan> plan;

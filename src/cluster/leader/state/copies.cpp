@@ -72,6 +72,7 @@ bool Copies::drop_former_holder(const NodeName& node) {
 
 void to_json(Json& json, const Copies& value) {
   json = {{"bad", value.bad()}, {"former_holders", value.former_holders()}};
+  if (value.former_depth() > 0) json["former_depth"] = value.former_depth();
 }
 
 void from_json(const Json& json, Copies& value) {
@@ -79,6 +80,7 @@ void from_json(const Json& json, Copies& value) {
     value.mark_bad(rank, node);
   for (const NodeName& node : json.value("former_holders", std::set<NodeName>()))
     value.add_former_holder(node);
+  value.note_former_depth(json.value("former_depth", Index{0}));
 }
 
 }  // namespace millrace::leader

@@ -25,9 +25,10 @@ class Copies {
   // Whether it may have copies besides those that the manifest names.
   bool is_former_holder(const NodeName& node) const;
 
-  // These two are all that is stored.
+  // These three are all that is stored.
   std::set<ShardCopy> bad() const;
   std::set<NodeName> former_holders() const;
+  Index former_depth() const { return former_depth_; }
   // Those with a copy that does not count.
   std::set<Rank> shards_in_question() const;
 
@@ -43,6 +44,8 @@ class Copies {
   void on_durable(const std::set<Rank>& moved);
 
   void add_former_holder(const NodeName& node) { holders_[node].is_former = true; }
+  // For a shard whose copies are replaced, with the workers that its old ones could lose.
+  void note_former_depth(Index depth) { former_depth_ = std::max(former_depth_, depth); }
   // Once it has reported that it has none, or its disk is gone. Returns whether it was one.
   bool drop_former_holder(const NodeName& node);
 
@@ -58,6 +61,7 @@ class Copies {
   bool has(std::set<Rank> Holder::*ranks, Rank rank, const NodeName& node) const;
 
   std::map<NodeName, Holder> holders_;
+  Index former_depth_ = 0;
   std::size_t unchecked_ = 0;  // the sum over all holders
 };
 

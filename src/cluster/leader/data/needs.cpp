@@ -1,0 +1,78 @@
+#include "cluster/leader/data/needs.hpp"
+
+#include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/save_points.hpp"
+#include "cluster/leader/machines/health.hpp"
+
+namespace millrace::leader {
+namespace {
+
+// No job may take an upload that has lost a slab, and its client is told to send that slab again.
+// So what a node has of it is of no use.
+bool holds_only_lost_slabs(const Cluster& cluster, const Dataset& dataset, const NodeName& node) {
+  const auto is_of_use = [&](const ShardRecord& slab) {
+    return has_copy(slab.placement, node) && has_slab(cluster, &dataset, slab.rank);
+  };
+  return is_unclaimed_upload(cluster, dataset) &&
+         std::ranges::none_of(dataset.next.manifest.shards, is_of_use) &&
+         (!dataset.durable || std::ranges::none_of(dataset.durable->manifest.shards, is_of_use));
+}
+
+// A worker that is up says so itself, once this leader has had its inventory.
+bool may_have_files(const Dataset& dataset, const Worker& worker) {
+  return worker.up() && worker.checked_at != kLongAgo
+             ? std::ranges::binary_search(worker.inventory, dataset.id())
+             : dataset.next.copies.is_former_holder(worker.name());
+}
+
+// A new leader has yet to measure it.
+bool lacks_a_shard(const Cluster& cluster, const Dataset& dataset) {
+  if (dataset.protection) return is_unreadable(dataset);
+  return std::ranges::any_of(dataset.next.manifest.shards, [&](const ShardRecord& shard) {
+    return is_lost(cluster, dataset.next, shard);
+  });
+}
+
+}  // namespace
+
+Protection most_that_is_asked(const Cluster& cluster, const Worker* absent) {
+  return best_protection(nodes_where(
+      cluster, [&](const Worker& worker) { return !worker.record.drained && &worker != absent; }));
+}
+
+Protection most_that_is_kept(const Protection& asked) { return strongest(asked, kFullProtection); }
+
+Needs::Needs(const Cluster& cluster, const Protection& asked, std::vector<StorageNode> sure)
+    : asked_(asked), sure_(std::move(sure)), listed_(listed_nodes(cluster)) {}
+
+// A repair leaves the copies of absent workers out of the manifest, and finds them again if they
+// are needed. So a dataset may be as safe as it ever was.
+Protection Needs::wanted_for(const Dataset* dataset, const std::optional<Protection>& had) const {
+  if (dataset == nullptr) return weakest(had.value_or(kFullProtection), asked_);
+  const Protection once =
+      had.value_or(strongest(kFullProtection, {dataset->next.copies.former_depth()}));
+  return strongest(weakest(once, asked_),
+                   weakest(protection_on(dataset->next, listed_), most_that_is_kept(asked_)));
+}
+
+// Copies on a worker that has restarted count once they are checked.
+bool Needs::gives(const Dataset* dataset, const Protection& wanted) const {
+  return dataset != nullptr &&
+         (dataset->protection ? *dataset->protection >= wanted
+                              : !dataset->next.copies.has_unchecked()) &&
+         protection_on(dataset->next, sure_) >= wanted;
+}
+
+bool needs_worker(const Cluster& cluster, const Dataset& dataset, const Worker& worker) {
+  const NodeName& node = worker.name();
+  const auto is_sent = [&](const auto& entry) {
+    const auto& [runner, id] = entry.second;
+    return has_copy(cluster.workers.at(runner).repairs.at(id).task.record.placement, node);
+  };
+  if (dataset.repairs.empty() && holds_only_lost_slabs(cluster, dataset, node)) return false;
+  return dataset.nodes.contains(node) || std::ranges::any_of(dataset.repairs, is_sent) ||
+         !shards_on(dataset, node).empty() ||
+         (!dataset.deleted && may_have_files(dataset, worker) && lacks_a_shard(cluster, dataset));
+}
+
+}  // namespace millrace::leader

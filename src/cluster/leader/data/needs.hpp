@@ -1,0 +1,37 @@
+// The one rule for whether data, or a worker's copies of it, may go. They are needed until what
+// stays is as safe as they may have been, as far as the listed workers could give that. Retention,
+// joins, repairs, drains and removals all ask here.
+#pragma once
+
+#include "cluster/leader/state/cluster.hpp"
+
+namespace millrace::leader {
+
+// What all the listed workers could give, apart from those that are drained, and from `absent`.
+Protection most_that_is_asked(const Cluster& cluster, const Worker* absent = nullptr);
+// Of the protection that data has now, so much is never given up. Only a cluster that has been made
+// small gives up what the wide code adds.
+Protection most_that_is_kept(const Protection& asked);
+
+// Sets what is sure of the data that would stay against all that the other might still give.
+class Needs {
+ public:
+  // `asked` is as from most_that_is_asked. Only copies on `sure` count for what stays.
+  Needs(const Cluster& cluster, const Protection& asked, std::vector<StorageNode> sure);
+
+  // What must be sure of whatever takes the dataset's place. `had` is the most that it has had, if
+  // that is known. Null stands for a built-in start, or a dataset whose manifest is lost.
+  Protection wanted_for(const Dataset* dataset, const std::optional<Protection>& had) const;
+  bool gives(const Dataset* dataset, const Protection& wanted) const;
+
+ private:
+  Protection asked_;
+  std::vector<StorageNode> sure_;
+  std::vector<StorageNode> listed_;
+};
+
+// Whether the worker has a copy that counts, or is being sent one, or may have files that could
+// help to make the dataset whole.
+bool needs_worker(const Cluster& cluster, const Dataset& dataset, const Worker& worker);
+
+}  // namespace millrace::leader
