@@ -34,7 +34,7 @@ whose workers each had many shards would have done about sixteen at once in all.
 ## A hung share
 
 A call into a hard NFS mount cannot be interrupted. Each call has a thread of its own, which owns its arguments and can be left
-behind, up to 64 of them. So no caller needs a rule for hanging. A helper process would do too, but every byte would cross a pipe.
+behind. So no caller needs a rule for hanging. A helper process would do too, but every byte would cross a pipe.
 
 ## Why no writer harms a generation
 
@@ -140,3 +140,17 @@ A model that had not built them then tried these, and each gave the bits of the 
 
 Not tried: Amazon's S3, HTTPS, a valid session token, a networked file system, a shard of over 5 GB, and more than 64 real
 workers. Only a folder was made full, and not a bucket.
+
+## What each deletion and overwrite rests on
+
+| What goes | The positive answer |
+| --- | --- |
+| A try's own claim | Its name has this leader and this number |
+| What unfinished tries left | The listing has no index or claim beyond the recorded tries, the leader still leads, and no recorded generation needs the file. One whose index is not read needs all up to its step |
+| An earlier generation | A later one was written and read back, and the leader's durable record no longer has this one |
+| A generation's place in the record, out of turn | The place said that its index, save or rows are missing, or gave bytes that fail their checksum |
+| A shard that was just written | It read back as missing or wrong |
+| A shard or a run of rows, overwritten | The new bytes have the checksum that is in its name |
+| A half-unpacked job | The leader says that it is the caller's, and still being unpacked |
+| An earlier pack | The new one is whole, and is of the same job, no earlier, with the same rows. Or the old one's index or rows fail their checksum |
+| The trial's file | Its name is random, and this call wrote it |

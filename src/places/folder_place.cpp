@@ -17,13 +17,39 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Index kPartBytes = 1 << 20;
-constexpr std::size_t kMostAbandoned = 64;
+// For each further call that hangs there, a folder is left alone for longer. It is never given up,
+// since a share may be mounted afresh while the old calls still hang.
+constexpr Index kFewAbandoned = 16;
+constexpr double kRestSecondsForEach = 8;
 
 // The calls into file systems that nobody waits for any more. Their threads may outlive `main`.
 struct Abandoned {
   std::mutex mutex;
   std::condition_variable_any call_ended;
-  std::set<std::thread::id> threads;
+  struct Folder {
+    std::set<std::thread::id> threads;
+    double latest = 0;  // when the last of them was left
+  };
+  std::map<Path, Folder> folders;
+
+  bool is_left_alone(const Path& root) const {
+    const auto found = folders.find(root);
+    if (found == folders.end()) return false;
+    const auto& [threads, latest] = found->second;
+    return monotonic_seconds() - latest <
+           kRestSecondsForEach * static_cast<double>(std::ssize(threads) - kFewAbandoned);
+  }
+
+  void add(const Path& root, std::thread::id thread) {
+    folders[root].threads.insert(thread);
+    folders[root].latest = monotonic_seconds();
+  }
+
+  void end_call(const Path& root) {
+    folders[root].threads.erase(std::this_thread::get_id());
+    if (folders[root].threads.empty()) folders.erase(root);
+    call_ended.notify_all();
+  }
 
   static std::shared_ptr<Abandoned> all() {
     static const auto one = std::make_shared<Abandoned>();
@@ -54,10 +80,8 @@ Bytes read_part(const Path& root, const std::string& name, Index offset, Index b
     file.read_at(offset, part);
     return part;
   } catch (const std::system_error& error) {
-    // File systems that keep checksums give the last two.
-    for (const int damage : {EIO, EBADMSG, EUCLEAN})
-      if (error.code().value() == damage) throw UnreadableFile(error.what());
-    if (error.code() != std::errc::no_such_file_or_directory || !fs::exists(root)) throw;
+    if (!fs::exists(root)) throw;
+    if (error.code() != std::errc::no_such_file_or_directory) throw UnreadableFile(error.what());
     fail<NoSuchFile>("{} is missing", (root / name).string());
   }
 }
@@ -159,18 +183,17 @@ class FolderPlace final : public Place {
     std::packaged_task<std::invoke_result_t<Work>()> task(std::move(work));
     auto result = task.get_future();
     std::unique_lock lock(abandoned->mutex);
-    if (abandoned->threads.size() >= kMostAbandoned)
-      fail("{} is not tried, since too many earlier calls still hang", root_.string());
-    std::thread thread([abandoned, task = std::move(task)]() mutable {
+    if (abandoned->is_left_alone(root_))
+      fail("{} is not tried for now, since many earlier calls still hang there", root_.string());
+    std::thread thread([abandoned, root = root_, task = std::move(task)]() mutable {
       task();
       const std::lock_guard ending(abandoned->mutex);
-      abandoned->threads.erase(std::this_thread::get_id());
-      abandoned->call_ended.notify_all();
+      abandoned->end_call(root);
     });
     if (!abandoned->call_ended.wait_for(lock, options_.stop, options_.patience, [&] {
           return result.wait_for(Seconds(0)) == std::future_status::ready;
         })) {
-      abandoned->threads.insert(thread.get_id());
+      abandoned->add(root_, thread.get_id());
       thread.detach();
       if (options_.stop.stop_requested()) fail("the work on {} was stopped", root_.string());
       fail("{} does not answer", root_.string());

@@ -1,9 +1,27 @@
 #include "places/place.hpp"
 
+#include <thread>
+
 #include "places/folder_place.hpp"
 #include "places/s3_place.hpp"
 
 namespace millrace::inline places {
+namespace {
+
+Bytes read_with_tries(const Place& place, const std::string& name, Index offset, Index bytes) {
+  constexpr int kMostTries = 3;
+  constexpr Seconds kPause{0.2};
+  for (int tries = 1;; ++tries) {
+    try {
+      return place.read(name, offset, bytes);
+    } catch (const UnreadableFile&) {
+      if (tries == kMostTries) throw;
+    }
+    std::this_thread::sleep_for(kPause);
+  }
+}
+
+}  // namespace
 
 std::unique_ptr<Place> Place::open(const PlaceAccess& access, const PlaceOptions& options) {
   return is_in_s3(access.address) ? open_s3_place(access, options)
@@ -33,7 +51,7 @@ Payload Place::payload(std::string name) const {
   return [this, name = std::move(name)](const auto& add) {
     constexpr Index kRunBytes = 8 << 20;
     for (Index offset = 0;; offset += kRunBytes) {
-      const Bytes run = read(name, offset, kRunBytes);
+      const Bytes run = read_with_tries(*this, name, offset, kRunBytes);
       add(run);
       if (std::ssize(run) < kRunBytes) return;
     }

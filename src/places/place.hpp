@@ -15,14 +15,14 @@
 
 namespace millrace::inline places {
 
-// The place is there and has answered, and cannot give that file.
+// The place is there, and cannot give that file. The file may be sound all the same.
 struct UnreadableFile : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
 // The place has no file of that name.
-struct NoSuchFile : UnreadableFile {
-  using UnreadableFile::UnreadableFile;
+struct NoSuchFile : std::runtime_error {
+  using std::runtime_error::runtime_error;
 };
 
 // Gives a file's bytes to `add`, in order and in runs of any length.
@@ -35,6 +35,8 @@ struct PlaceOptions {
   Seconds patience{30};  // for any sign of progress
   // Called as the bytes of a write leave this machine. It may sleep, to slow them.
   std::function<void(Index bytes)> pace = [](Index) {};
+  // If set, it is asked before each request to S3, so that a long write outlasts its first keys.
+  std::function<S3Settings()> renewed;
 };
 
 // A name is relative to the place, and may have slashes. Every method throws once the place has
@@ -51,7 +53,7 @@ class Place {
   // The file appears, or replaces another, only when it is whole and durable. If `contents` throws,
   // nothing changes.
   virtual void write(const std::string& name, Index bytes, const Payload& contents) const = 0;
-  // Fewer bytes only at the file's end. Throws NoSuchFile.
+  // Fewer bytes only at the file's end. Throws NoSuchFile or UnreadableFile.
   virtual Bytes read(const std::string& name, Index offset, Index bytes) const = 0;
   // Of every file, however far down.
   virtual FileSizes list() const = 0;
@@ -63,7 +65,7 @@ class Place {
   // Writes a small file unless one has that name, and returns what the file then holds. Of several
   // writers at once, all get the same, unless the place has no conditional write.
   Bytes write_if_absent(const std::string& name, ByteView contents) const;
-  // Valid while this object is.
+  // It tries a few times to read an UnreadableFile. Valid while this object is.
   Payload payload(std::string name) const;
 
  private:

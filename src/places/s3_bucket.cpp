@@ -226,7 +226,9 @@ S3Response S3Bucket::send(const S3Request& request) const {
   S3Response response;
   for (int tries = 1;; ++tries) {
     Exchange exchange(handle.get(), options_);
-    response = exchange.run(url_, request, settings_);
+    const S3Settings latest = options_.renewed ? options_.renewed() : settings_;
+    response =
+        exchange.run(url_, request, latest.endpoint == settings_.endpoint ? latest : settings_);
     // At random, so that machines which failed together do not return together.
     const Seconds pause(kFirstPauseSeconds * (1 << tries) * random_bytes(1).front() / 255);
     if (tries >= tries_for(response) || exchange.has_given_up() ||

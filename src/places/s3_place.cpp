@@ -52,12 +52,9 @@ class S3Place final : public Place {
     S3Response response = bucket_.send(
         {.key = prefix_ + name, .range = fmt::format("{}-{}", offset, offset + bytes - 1)});
     if (response.status == 416) return {};  // the file ends before `offset`
-    // S3 admits that a key is missing only to those who may list the whole bucket.
-    if (response.error == "NoSuchKey" ||
-        (response.error == "AccessDenied" && !list_from(name).contains(name)))
-      fail<NoSuchFile>("{}{} is missing", address_, name);
-    if (response.status == 200 && offset > 0) response.error = "the server ignores ranges";
-    require_success("read", name, response);
+    if (!response.error.empty()) refuse_read(name, response);
+    if (response.status == 200 && offset > 0)
+      fail("cannot read {}{}: the server ignores ranges", address_, name);
     return std::move(response.body);
   }
 
@@ -82,6 +79,20 @@ class S3Place final : public Place {
     if (response.status == 200 && !response.etag.empty() && response.body.empty()) return;
     if (!std::ranges::equal(read_whole(name), sent))
       fail("cannot write {}{}: {}", address_, name, kNotS3);
+  }
+
+  // A listing tells a fault of one object from one of the server or the keys. And S3 admits that a
+  // key is missing only to those who may list the whole bucket.
+  [[noreturn]] void refuse_read(const std::string& name, const S3Response& response) const {
+    const std::string why = complaint("read", name, response);
+    bool is_missing = response.error == "NoSuchKey";
+    try {
+      if (!is_missing) is_missing = !list_from(name).contains(name) && response.status == 403;
+    } catch (const std::runtime_error&) {
+      throw std::runtime_error(why);
+    }
+    if (is_missing) fail<NoSuchFile>("{}{} is missing", address_, name);
+    throw UnreadableFile(why);
   }
 
   // The files whose names begin so.
@@ -132,8 +143,13 @@ class S3Place final : public Place {
 
   void require_success(const char* verb, const std::string& name,
                        const S3Response& response) const {
-    if (!response.error.empty())
-      fail("cannot {} {}{}: {}{}", verb, address_, name, response.error, advice_for(response));
+    if (!response.error.empty()) throw std::runtime_error(complaint(verb, name, response));
+  }
+
+  std::string complaint(const char* verb, const std::string& name,
+                        const S3Response& response) const {
+    return fmt::format("cannot {} {}{}: {}{}", verb, address_, name, response.error,
+                       advice_for(response));
   }
 
   std::string address_;  // with a final slash

@@ -54,6 +54,8 @@ class Conversation {
         fail("its address leads to {}; give each worker a --host that the others can reach", name_);
       if (is_client()) require_right(*link_.identity(), request, unix_seconds(), rights_);
       if (request.verb == StorageVerb::rekey) return rekey(request.ring.value());
+      if (request.verb == StorageVerb::deliver)
+        return send(link_, courier_.ask(request.delivery.value()));
       const Store::Use use(store_, request.copy.shard.dataset, stop_);
       last_sign_ = monotonic_seconds();
       switch (request.verb) {
@@ -64,7 +66,6 @@ class Conversation {
         case StorageVerb::protect:
           return protect(*request.task);
         case StorageVerb::deliver:
-          return send(link_, courier_.ask(request.delivery.value()));
         case StorageVerb::rekey:
           break;
       }

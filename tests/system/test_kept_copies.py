@@ -11,7 +11,7 @@ from api import Api
 from cluster import living_processes, wait_until
 from s3_server import KEYS, running_s3_server
 from test_lost_saves import destroy
-from test_packs import TABLES, extend, results
+from test_packs import TABLES, extend, restore, results
 
 ENDLESS = {"time": {"steps": 10**7}, "checkpoint": {"every_steps": 200}}
 
@@ -218,7 +218,7 @@ def test_damage_to_shared_files_costs_no_save_and_is_mended(start_cluster, case,
     assert done.stderr == "" and cluster.wait_for(done.stdout.strip())["saved_step"] == 30
 
 
-def test_a_file_that_cannot_be_read_counts_as_damaged(start_cluster, case, sick_disks, folder):
+def test_a_file_that_cannot_be_read_is_written_again(start_cluster, case, sick_disks, folder):
     cluster = start_cluster(workers=2)
     keep(cluster, folder)
     job, kept = job_with_two_generations(cluster, case)
@@ -242,10 +242,7 @@ def test_a_restored_cluster_leaves_later_copies_as_they_are(start_cluster, case,
     extend(cluster.up(), job, 40)
     later = kept_at_rest(cluster, job)
     names = settled_names(folder, later)
-    cluster.down()
-    shutil.rmtree(cluster.folder)
-    (tmp_path / "backup").rename(cluster.folder)
-    extend(cluster.up(), job, 30)
+    extend(restore(cluster, tmp_path / "backup"), job, 30)
     assert kept_at_rest(cluster, job)["place"] != later["place"]
     assert folder.names(later["place"]) == names
 
@@ -312,7 +309,7 @@ def test_a_failing_share_is_reported_and_stops_nothing(start_cluster, case, sick
     goes_on_despite(cluster, job, "slow to write|does not answer")
     (share / "hangs").unlink()
     catches_up(cluster, job)
-    assert len(os.listdir(folder.address)) == 1
+    assert len(set(os.listdir(folder.address)) - {".millrace-target"}) == 1
 
 
 def test_failed_copies_do_not_fill_the_target(start_cluster, case, folder):

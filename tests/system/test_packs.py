@@ -45,6 +45,13 @@ def results(cluster, job, folder):
             for kind in ("*.h5", "*.csv") for path in folder.rglob(kind)}
 
 
+def restore(cluster, backup):
+    cluster.down()
+    shutil.rmtree(cluster.folder)
+    backup.rename(cluster.folder)
+    return cluster.up()
+
+
 def unpack(cluster, *arguments):
     return cluster.command("unpack", *arguments).stdout.strip()
 
@@ -198,3 +205,25 @@ def test_an_unpacking_goes_on_under_a_new_leader(old, new, case, tmp_path):
         moved = unpack(user, tmp_path / "pack")
     assert asked.count("/v1/uploads/save-2-1-27/2/place") > 1
     assert results(new, moved, tmp_path / "moved") == results(old, job, tmp_path / "stayed")
+
+
+def test_a_pack_replaces_only_one_that_led_to_it(start_cluster, case, tmp_path):
+    cluster, pack = start_cluster(workers=2), tmp_path / "pack"
+    job = cluster.submit(case(time={"steps": 10}), "--workers", 2)
+    cluster.wait_for(job)
+    cluster.command("pack", job, "--out", pack)
+    cluster.down()
+    shutil.copytree(cluster.folder, tmp_path / "backup")
+    extend(cluster.up(), job, 20)
+    cluster.command("pack", job, "--out", pack)
+    later = {path: path.read_bytes() for path in pack.glob("part-*")}
+
+    def is_refused():
+        return "at step 20" in cluster.command("pack", job, "--out", pack, status=2).stderr
+
+    restore(cluster, tmp_path / "backup")
+    assert is_refused()
+    cluster.command("resize", job, "--workers", 1)  # which changes the round-off
+    extend(cluster, job, 30)
+    assert is_refused()
+    assert {path: path.read_bytes() for path in pack.glob("part-*")} == later

@@ -31,6 +31,7 @@ Json change_in(const KeepOptions& options) {
     if (target == "off" || target == "none")
       fail<BadInput>("write --off to stop keeping copies, or ./{0} for a folder named {0}", target);
     change["target"] = place_address(target);
+    change["tried"] = true;
     if (is_in_s3(target)) change["s3"] = S3Settings::from_environment();
   }
   return change;

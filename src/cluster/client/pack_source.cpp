@@ -12,7 +12,7 @@
 namespace millrace::inline client {
 namespace {
 
-constexpr std::size_t kMostGenerationsTried = 5;
+constexpr Index kMostReplaced = 20;  // generations that go while they are being read
 
 [[noreturn]] void refuse_place(const std::string& address, const FileSizes& files) {
   std::set<std::string> places;
@@ -54,10 +54,13 @@ class KeptSource {
       if (const auto lack = lack_of(files_of(dataset.manifest), files_);
           lack && (&dataset == index.datasets.data() || !can_lack(dataset.manifest.id)))
         throw KeptDamage(*lack);
+    // Only the last run goes when the generation is replaced, so it is not read twice.
+    Bytes last_run;
+    for (const PackedRows& run : index.rows) last_run = read_rows(*place_, run);
     const auto for_each_run = [&](const std::function<void(ByteView)>& visit) {
-      for (const PackedRows& run : index.rows) visit(read_rows(*place_, run));
+      for (const PackedRows& run : index.rows)
+        visit(&run == &index.rows.back() ? last_run : read_rows(*place_, run));
     };
-    for_each_run([](ByteView) {});
     return unpack_job(client_,
                       {{&index, 1},
                        [&](Index, const PackedShard& shard) {
@@ -73,25 +76,39 @@ class KeptSource {
     std::vector<GenerationName> names = generations_in(files_);
     if (names.empty()) refuse_place(access_.address, files_);
     std::optional<GenerationName> last_resort;  // the latest that failed only for its output
+    std::string advice;
+    Index replaced = 0;
     for (std::set<std::string> tried;;) {
       const GenerationName name = names.front();
+      std::string why;
       try {
         return unpack(name, names.size() > 1 ? &names[1] : nullptr);
       } catch (const KeptDamage& damage) {
-        if (has_refused_output_.exchange(false) && !last_resort) last_resort = name;
-        // A cluster that still runs the job may have replaced that generation by a later one.
-        tried.insert(name.text());
-        files_ = place_->list();
-        names = generations_in(files_);
-        std::erase_if(names, [&](const GenerationName& each) {
-          return tried.contains(each.text()) || tried.size() >= kMostGenerationsTried;
-        });
-        if (names.empty() && last_resort) names = {*std::exchange(last_resort, std::nullopt)};
-        const std::string why =
-            fmt::format("the copy of step {} is damaged: {}", name.step, damage.what());
-        if (names.empty()) fail<BadInput>("{} has no whole generation; {}", access_.address, why);
-        client_.announce(fmt::format("Trying step {}, since {}", names.front().step, why));
+        why = fmt::format("is damaged: {}", damage.what());
+      } catch (const KeptReadError& error) {
+        why = fmt::format("cannot be read: {}", error.what());
+        advice =
+            ". A file that cannot be read may be sound, so try again. To do without a snapshot or "
+            "records, move their folder out of the place";
       }
+      if (has_refused_output_.exchange(false) && !last_resort) last_resort = name;
+      tried.insert(name.text());
+      files_ = place_->list();
+      if (!files_.contains(name.text())) {
+        why = "has been replaced";
+        if (++replaced == kMostReplaced)
+          fail(
+              "{} gets new copies faster than one can be read; pause the job, or copy it less "
+              "often",
+              access_.address);
+      }
+      names = generations_in(files_);
+      std::erase_if(names, [&](const GenerationName& each) { return tried.contains(each.text()); });
+      if (names.empty() && last_resort) names = {*std::exchange(last_resort, std::nullopt)};
+      why = fmt::format("the copy of step {} {}", name.step, why);
+      if (names.empty())
+        fail<BadInput>("{} has no whole generation; {}{}", access_.address, why, advice);
+      client_.announce(fmt::format("Trying step {}, since {}", names.front().step, why));
     }
   }
 
@@ -102,20 +119,14 @@ class KeptSource {
       std::set<DatasetId> ids;
       for (const PackedDataset& dataset : index.datasets) ids.insert(dataset.manifest.id);
       return ids;
-    } catch (const KeptDamage&) {
+    } catch (const KeptFault&) {
       return std::nullopt;
     }
   }
 
   // An index goes before its files, so those of a generation that has been replaced are not
   // damaged.
-  bool is_still_there(const GenerationName& name) const {
-    try {
-      return !place_->read(name.text(), 0, 1).empty();
-    } catch (const NoSuchFile&) {
-      return false;
-    }
-  }
+  bool is_still_there(const GenerationName& name) const { return may_have(*place_, name.text()); }
 
   const Client& client_;
   PlaceAccess access_;

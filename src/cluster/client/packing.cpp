@@ -40,6 +40,28 @@ PackIndex index_of(HeldJob& job, const Part& part) {
   return index;
 }
 
+// A restored cluster has the same job at an earlier step, and may take it another way from there.
+bool has_led_to(const PackIndex& old, const Path& folder, HeldJob& job, Step step) {
+  if (old.step > step) return false;
+  const auto add = [](std::uint64_t& sum, const Row& row) {
+    sum = checksum(pack_plain_rows({&row, 1}), sum);
+  };
+  std::uint64_t packed = 0, own = 0;
+  try {
+    for_each_run_of_rows(old, folder, [&](ByteView run) {
+      std::vector<Row> rows;
+      unpack_rows(run, rows);
+      for (const Row& row : rows) add(packed, row);
+    });
+  } catch (const BadInput&) {
+    return true;  // it is damaged, and cannot be unpacked
+  }
+  job.for_each_row([&](const Row& row) {
+    if (row.step <= old.step) add(own, row);
+  });
+  return packed == own;
+}
+
 // The pack that the new one replaces. Only one of a single part can stay whole until then.
 std::optional<PackIndex> pack_to_replace(const PackIndex& index, const Path& folder) {
   const std::string id = index.id();
@@ -157,6 +179,11 @@ std::vector<PackedRows> write_rows(HeldJob& job, const Path& path) {
 Step pack_held(HeldJob& held, const Path& folder, const Part& part, const FolderLock& lock) {
   PackIndex index = index_of(held, part);
   const std::optional<PackIndex> replaced = pack_to_replace(index, folder);
+  if (replaced && !has_led_to(*replaced, folder, held, index.step))
+    fail<BadInput>(
+        "{} holds a pack of job {} at step {}, with steps that this cluster's job does not have; "
+        "name another --out, or remove it",
+        folder.string(), replaced->job, replaced->step);
   for (Index fetches = 0; !has_sound_data(index, folder); ++fetches) {
     if (fetches == kMostFetches)
       fail("{} keeps failing its checksums; this machine or that disk is faulty",

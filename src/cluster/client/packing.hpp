@@ -20,7 +20,7 @@ struct Unpacked {
 };
 
 // Sends these parts of the pack, and makes the job go on if they were the last.
-// If the source throws KeptDamage for what it cannot lack, the job is deleted.
+// If the source throws a KeptFault for what it cannot lack, the job is deleted, unless it is whole.
 Unpacked unpack_job(const Client& client, const PackSource& source, std::optional<Index> workers);
 
 // The same for a folder that `pack_job` wrote: all its parts, or only that one.
@@ -30,7 +30,7 @@ Unpacked unpack_folder(const Client& client, const Path& folder, const std::opti
 // Whether a cluster wrote that place, as far as its names tell.
 bool is_kept_copy(const std::string& address);
 // The same for the latest generation there that proves to be sound, or for the one whose index the
-// address names. Output that no generation can give or compute again is left out, with a warning.
+// address names. Damaged output that no generation can compute again is left out, with a warning.
 Unpacked unpack_kept_copy(const Client& client, const std::string& address,
                           std::optional<Index> workers);
 

@@ -57,9 +57,9 @@ class Unpacking {
                                       std::ranges::count(made.missing, pack_.part.number) == 0;
         if (made.is_whole || waits_for_others) return made;
         throw NotFound("the leader has lost track of some of its shards");
-      } catch (const KeptDamage&) {
-        client_.another().order(job_path(id_) + "/delete");
-        throw;
+      } catch (const KeptFault&) {
+        if (!ask("abandon", Json::object()).at("is_whole")) throw;
+        return {id_, {}, true, begun.at("warnings")};
       } catch (const NotFound& lost) {
         // A new leader must be told of the datasets.
         if (leaders == kMostLeaders) fail("job {} could not be unpacked: {}", id_, lost.what());
@@ -97,6 +97,11 @@ class Unpacking {
       if (!damage_[number].empty())
         warnings.push_back(fmt::format("the new job lacks {}, since {}", what, damage_[number]));
     }
+    for (const DatasetId& id : pack_.lost)
+      warnings.push_back(fmt::format(
+          "the new job lacks {} step {}, since its cluster had lost the manifest",
+          id.kind == DatasetKind::records ? "some planes and probes before" : "its field of",
+          id.step));
   }
 
   Json ask(const std::string& stage, Json body) {

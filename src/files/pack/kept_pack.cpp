@@ -15,7 +15,30 @@ Bytes read_needed(const Place& place, const std::string& name) {
   }
 }
 
+Bytes read_run(const Place& place, const PackedRows& run, const std::string& name) {
+  Bytes rows = read_needed(place, name);
+  if (checksum(rows) != run.checksum) fail<KeptDamage>("{} fails its checksum", name);
+  return rows;
+}
+
 }  // namespace
+
+void mark_target(const Place& target) {
+  if (!may_have(target, kTargetsMark))
+    target.write_whole(kTargetsMark,
+                       bytes_of("millrace keeps jobs here only while it finds this file.\n"));
+}
+
+bool may_have(const Place& place, const std::string& name) {
+  try {
+    place.read(name, 0, 1);
+    return true;
+  } catch (const UnreadableFile&) {
+    return true;
+  } catch (const NoSuchFile&) {
+    return false;
+  }
+}
 
 std::string GenerationName::text() const {
   return fmt::format("kept-{:06}-step-{}-{:x}.index", number, step, author);
@@ -54,6 +77,11 @@ bool is_kept_name(const std::string& name) {
   const std::string whole =
       is_partial_path(name) ? Path(name).replace_extension().replace_extension().string() : name;
   return GenerationName::of_index_or_claim(whole) || std::regex_match(whole, pattern);
+}
+
+bool may_be_needed_at(const std::string& name, Step step) {
+  if (!name.ends_with(".data")) return name.ends_with(".rows");
+  return std::strtoll(&name[name.rfind('-', name.find('/')) + 1], nullptr, 10) <= step.value;
 }
 
 FileSizes files_of(const Manifest& manifest) {
@@ -104,18 +132,26 @@ void require_files(const FileSizes& needed, const FileSizes& present) {
 std::optional<Bytes> sound_rows(const Place& place, const PackedRows& run,
                                 const std::string& name) {
   try {
-    Bytes rows = place.read_whole(name);
-    return checksum(rows) == run.checksum ? std::optional(std::move(rows)) : std::nullopt;
-  } catch (const UnreadableFile&) {
+    return read_run(place, run, name);
+  } catch (const KeptFault&) {
     return std::nullopt;
   }
 }
 
 Bytes read_rows(const Place& place, const PackedRows& run) {
-  for (const std::string& name : kept_names(run))
-    if (std::optional<Bytes> rows = sound_rows(place, run, name)) return std::move(*rows);
-  fail<KeptDamage>("{} is missing or fails its checksum, as does its spare",
-                   kept_names(run).front());
+  const auto [name, spare] = kept_names(run);
+  try {
+    return read_run(place, run, name);
+  } catch (const KeptReadError&) {
+    if (std::optional<Bytes> rows = sound_rows(place, run, spare)) return std::move(*rows);
+    throw;
+  } catch (const KeptDamage& first) {
+    try {
+      return read_run(place, run, spare);
+    } catch (const KeptDamage& second) {
+      fail<KeptDamage>("{}, and {}", first.what(), second.what());
+    }
+  }
 }
 
 }  // namespace millrace::inline files

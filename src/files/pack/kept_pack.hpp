@@ -9,6 +9,13 @@
 
 namespace millrace::inline files {
 
+// A file in a target that is a folder. It tells a share from the empty point where that is mounted.
+inline constexpr const char* kTargetsMark = ".millrace-target";
+void mark_target(const Place& target);
+
+// False only if the place says that it has no such file.
+bool may_have(const Place& place, const std::string& name);
+
 // The name of a generation's index.
 struct GenerationName {
   Index number = 0;  // higher for a later one
@@ -31,6 +38,8 @@ std::array<std::string, 2> kept_names(const PackedRows& run);
 
 // Whether a cluster could have written it, whole or not. Any other file is left alone.
 bool is_kept_name(const std::string& name);
+// For such a name. False if no generation of that step has it among its shards and rows.
+bool may_be_needed_at(const std::string& name, Step step);
 
 FileSizes files_of(const Manifest& manifest);
 // Apart from the index itself.
@@ -41,10 +50,10 @@ std::vector<const ShardRecord*> shards_not_in(const FileSizes& files, const Mani
 // What is wrong with the first of them that is not there, with its size.
 std::optional<std::string> lack_of(const FileSizes& needed, const FileSizes& present);
 
-// Nothing if that one of the run's files is missing or damaged.
+// Nothing if that one of the run's files is missing or damaged, or cannot be read.
 std::optional<Bytes> sound_rows(const Place& place, const PackedRows& run, const std::string& name);
 
-// These throw KeptDamage, with the cause.
+// These throw a KeptFault, with the cause.
 PackIndex read_generation(const Place& place, const std::string& name);
 void require_files(const FileSizes& needed, const FileSizes& present);
 Bytes read_rows(const Place& place, const PackedRows& run);

@@ -62,7 +62,7 @@ void require_all_parts(const std::vector<PackIndex>& indexes, const Path& folder
 MILLRACE_JSON(Part, number, count)
 MILLRACE_JSON(PackedDataset, manifest, is_snapshot)
 MILLRACE_JSON(PackedRows, bytes, checksum)
-MILLRACE_JSON(PackIndex, part, job, submitted, step, edition, records, datasets, rows)
+MILLRACE_JSON(PackIndex, part, job, submitted, step, edition, records, datasets, rows, lost)
 
 std::string PackIndex::id() const {
   std::uint64_t sum = checksum(encode(Json{job, submitted, step, part.count}));

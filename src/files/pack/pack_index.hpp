@@ -42,6 +42,7 @@ struct PackIndex {
   // The first is what the job goes on from, unless it has neither a save nor a start field.
   std::vector<PackedDataset> datasets;
   std::vector<PackedRows> rows;  // in the first part
+  std::vector<DatasetId> lost;  // of a kept copy: output that it lacks, since its manifest was lost
 
   // The same for all the parts of a pack, and for no others but those with another edition.
   std::string id() const;

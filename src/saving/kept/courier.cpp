@@ -47,7 +47,7 @@ Payload payload_from(ShardFetcher& fetcher, const Copy& whole, const Placement& 
   };
 }
 
-// Throws KeptDamage unless the place has that shard.
+// Throws unless the place has that shard.
 void read_back(const Place& place, const Copy& whole, const std::function<void(Index)>& pace) {
   kept_payload(place, whole)([&](ByteView run) { pace(std::ssize(run)); });
 }
@@ -56,7 +56,7 @@ bool is_sound(const Place& place, const Copy& whole, const std::function<void(In
   try {
     read_back(place, whole, pace);
     return true;
-  } catch (const KeptDamage&) {
+  } catch (const KeptFault&) {
     return false;
   }
 }
@@ -81,10 +81,12 @@ StorageReply Courier::ask(const Delivery& delivery) {
   });
   const auto trip = std::ranges::find(trips_, work, &Trip::work);
   if (trip == trips_.end()) {
+    const RenewablePlace place(delivery.place);
     if (const std::stop_source stop;
         std::ranges::count(trips_, false, &Trip::has_ended) < kMostDeliveriesOfAWorker)
-      trips_.push_back({delivery.token, work, now, stop,
-                        std::async(std::launch::async, &Courier::run, this, delivery, stop)});
+      trips_.push_back(
+          {delivery.token, work, now, stop, place,
+           std::async(std::launch::async, &Courier::run, this, delivery, place, stop)});
   } else if (trip->token != delivery.token) {
     trip->stop.request_stop();
   } else if (trip->has_ended()) {
@@ -93,54 +95,60 @@ StorageReply Courier::ask(const Delivery& delivery) {
     return outcome;
   } else {
     trip->asked_at = now;
+    trip->place.renew(delivery.place);
   }
   return {StorageOutcome::ready};
 }
 
-StorageReply Courier::run(const Delivery& delivery, const std::stop_source& stop) const {
+StorageReply Courier::run(const Delivery& delivery, const RenewablePlace& kept,
+                          const std::stop_source& stop) const {
   try {
     validate(delivery.shard.record);
-    const Store::Use use(store_, delivery.shard.dataset, stop);
-    if (delivery.fetched) return fetch(delivery, stop.get_token());
-    if (delivery.only_checks)
-      check(delivery, stop.get_token());
-    else
-      write(delivery, stop.get_token());
+    if (delivery.only_checks) {
+      check(delivery, kept, stop.get_token());  // the cluster may no longer have the dataset
+    } else {
+      const Store::Use use(store_, delivery.shard.dataset, stop);
+      if (delivery.fetched) return fetch(delivery, kept, stop.get_token());
+      write(delivery, kept, stop.get_token());
+    }
     return {.outcome = StorageOutcome::done, .digest = delivery.shard.record.checksum};
   } catch (const std::exception& error) {
     if (!stop.stop_requested()) spdlog::warn("{}: {}", delivery.place.address, error.what());
-    // What is being fetched cannot be written again, so a read error is worth more tries.
-    const bool is_damage =
-        dynamic_cast<const KeptDamage*>(&error) != nullptr &&
-        !(delivery.fetched && dynamic_cast<const KeptReadError*>(&error) != nullptr);
+    const bool is_damage = dynamic_cast<const KeptDamage*>(&error) != nullptr;
     return {StorageOutcome::failed, error.what(), is_damage ? error.what() : ""};
   }
 }
 
-void Courier::write(const Delivery& delivery, const std::stop_token& stop) const {
+void Courier::write(const Delivery& delivery, const RenewablePlace& kept,
+                    const std::stop_token& stop) const {
   const ProtectTask& shard = delivery.shard;
   const Copy whole = Copy::whole(shard.dataset, shard.record);
   const auto pace = [&] { return pace_for(delivery, home_.foreground, stop); };
-  const auto place = Place::open(delivery.place.access(home_.key), {stop, kPlacePatience, pace()});
+  const auto place = kept.open(home_.key, {stop, kPlacePatience, pace()});
   if (is_sound(*place, whole, pace())) return;
   ShardFetcher fetcher(CopySource(shard.directory, home_.key, home_.name, home_.folder, stop));
   place->write(kept_name(whole), whole.shard_bytes, [&](const auto& add) {
     if (!pass_on_shard(whole, payload_from(fetcher, whole, shard.record.placement), add))
       fail("{} fails its checksum on {}", whole.name(), home_.name);
   });
-  if (is_sound(*place, whole, pace())) return;
-  place->remove(kept_name(whole));  // or the next copy would go by its name and size
-  fail("{} does not read back as it was written", kept_name(whole));
+  try {
+    read_back(*place, whole, pace());
+  } catch (const KeptDamage&) {
+    place->remove(kept_name(whole));  // or the next copy would go by its name and size
+    fail("{} does not read back as it was written", kept_name(whole));
+  }
 }
 
-void Courier::check(const Delivery& delivery, const std::stop_token& stop) const {
-  read_back(*Place::open(delivery.place.access(home_.key), {stop, kPlacePatience}),
+void Courier::check(const Delivery& delivery, const RenewablePlace& kept,
+                    const std::stop_token& stop) const {
+  read_back(*kept.open(home_.key, {stop, kPlacePatience}),
             Copy::whole(delivery.shard.dataset, delivery.shard.record),
             pace_for(delivery, home_.foreground, stop));
 }
 
-StorageReply Courier::fetch(const Delivery& delivery, const std::stop_token& stop) const {
-  const auto place = Place::open(delivery.place.access(home_.key), {stop, kPlacePatience});
+StorageReply Courier::fetch(const Delivery& delivery, const RenewablePlace& kept,
+                            const std::stop_token& stop) const {
+  const auto place = kept.open(home_.key, {stop, kPlacePatience});
   ProtectTask shard = delivery.shard;
   store_.note(shard.dataset);
   shard.record = write_shard(home_.folder, shard.dataset, shard.record,

@@ -5,6 +5,7 @@
 #include <list>
 #include <mutex>
 
+#include "saving/kept/renewable_place.hpp"
 #include "saving/protection_run.hpp"
 #include "saving/storage_link.hpp"
 #include "saving/storage_server.hpp"
@@ -27,15 +28,20 @@ class Courier {
     std::pair<ShardId, bool> work;  // its shard, and whether it only checks that
     double asked_at = 0;
     std::stop_source stop;
+    RenewablePlace place;
     std::future<StorageReply> outcome;
 
     bool has_ended() const { return outcome.wait_for(Seconds(0)) == std::future_status::ready; }
   };
 
-  StorageReply run(const Delivery& delivery, const std::stop_source& stop) const;
-  void write(const Delivery& delivery, const std::stop_token& stop) const;
-  void check(const Delivery& delivery, const std::stop_token& stop) const;
-  StorageReply fetch(const Delivery& delivery, const std::stop_token& stop) const;
+  StorageReply run(const Delivery& delivery, const RenewablePlace& kept,
+                   const std::stop_source& stop) const;
+  void write(const Delivery& delivery, const RenewablePlace& kept,
+             const std::stop_token& stop) const;
+  void check(const Delivery& delivery, const RenewablePlace& kept,
+             const std::stop_token& stop) const;
+  StorageReply fetch(const Delivery& delivery, const RenewablePlace& kept,
+                     const std::stop_token& stop) const;
 
   Home home_;
   Store& store_;

@@ -7,14 +7,19 @@
 
 namespace millrace::inline saving {
 
-// The place has answered, and a file of a kept copy is missing or wrong.
-struct KeptDamage : BadInput {
+// The place is there, and does not give a file of a kept copy as it was written.
+struct KeptFault : BadInput {
   using BadInput::BadInput;
 };
 
-// The place's disk reports an error for a file of a kept copy, which may yet pass.
-struct KeptReadError : KeptDamage {
-  using KeptDamage::KeptDamage;
+// The file is known to be missing or wrong.
+struct KeptDamage : KeptFault {
+  using KeptFault::KeptFault;
+};
+
+// The file cannot be read, and may be sound. That is no ground to remove anything, or leave it out.
+struct KeptReadError : KeptFault {
+  using KeptFault::KeptFault;
 };
 
 // The folder of a dataset's files, with a final slash.
@@ -23,7 +28,7 @@ std::string kept_folder(const DatasetId& dataset);
 // It has the shard's checksum, so a name stands for one content, whoever writes it.
 std::string kept_name(const Copy& whole);
 
-// A reading of it ends by throwing KeptDamage, unless what it gave is that shard. It never gives
+// A reading of it ends by throwing a KeptFault, unless what it gave is that shard. It never gives
 // too much. Valid while `place` is.
 Payload kept_payload(const Place& place, const Copy& whole);
 

@@ -29,6 +29,13 @@ class KeptCopies : public WeakSaves {
       if (datasets.front().id.step.value == step) target_.damaged.insert(datasets.front().id);
   }
 
+  leader::KeptRecord record() { return progress_of(world_.store, job_)->kept; }
+  void name_target(const KeptPlace& place) { world_.ask("keep", "", {{"place", place}}); }
+  Json tell_of_save(const Generation& generation, Json verdict) {
+    verdict.update({{"place", generation.place}, {"dataset", generation.save}});
+    return world_.ask("keep_scrub", "", verdict).body;
+  }
+
   Index stored(DatasetKind kind) const {
     return std::ranges::count(world_.store.manifests, kind,
                               [](auto& each) { return each.second.id.kind; });
@@ -284,6 +291,83 @@ TEST_F(KeptCopies, NoGenerationRemovesJoinedRecordsThatAreJustReplacingTheirPart
   });
   world_.run_for(400);
   EXPECT_GE(joined.size(), 10);
+}
+
+TEST_F(KeptCopies, AFormerTargetIsReadWithItsOwnKeys) {
+  name_target({"s3://old", {1}});
+  start(small_case(1, 40));
+  await_copy_of(40);
+  replace_all_disks();
+  world_.run_for(5);
+  name_target({"/next"});
+  name_target({"s3://new", {2}});
+  world_.watchers.emplace_back([&](bool) {
+    for (const auto& errand : world_.leader().errands())
+      EXPECT_EQ(errand->place.secrets.at(0), errand->place.address.starts_with("s3://old") ? 1 : 2);
+  });
+  world_.run_for(100);
+  EXPECT_EQ(protection(), 3);
+  EXPECT_THAT(record().generations.back().place, HasSubstr("s3://new/"));
+}
+
+TEST_F(KeptCopies, WithNoTargetAJobThatHasLostItsSaveIsToldOfItsCopy) {
+  start(small_case(1, 40));
+  await_copy_of(40);
+  world_.ask("keep", "", {{"off", true}});
+  replace_all_disks();
+  world_.run_for(60);
+  EXPECT_THAT(warnings(), HasSubstr("`millrace unpack /kept/job-1-ada-"));
+}
+
+TEST_F(KeptCopies, ACopyGoesOnWithRenewedKeys) {
+  name_target({"s3://bucket", {0}});
+  target_.seconds = 100;
+  start();
+  for (std::uint8_t key = 1; key < 5; ++key) {
+    world_.run_for(30);
+    name_target({"s3://bucket", {key}});
+    for (const auto& errand : world_.leader().errands())
+      EXPECT_EQ(errand->place.secrets.at(0), key);
+  }
+  EXPECT_GT(kept(), 0);
+}
+
+TEST_F(KeptCopies, AFullDiskThatHasNothingOfItsSaveDoesNotEndACopy) {
+  const JobId other = world_.submit(small_case(1, kEndless));
+  world_.run_until(other, "running", 10);
+  leave_room(world_.machine(0), 0);
+  world_.run_for(5);
+  target_.seconds = 40;
+  start();
+  await_copy_of(1);
+}
+
+TEST_F(KeptCopies, ASaveThatWasNotReadBackStaysAndWarnsUntilThereIsAVerdict) {
+  start(small_case(1, 300));
+  await_copy_of(300);
+  const Generation older = record().generations.front();
+  for (const char* verdict : {"is_sound", "damage"}) {
+    tell_of_save(older, {{"unread", "Input/output error"}});
+    const Index copies = target_.copies;
+    world_.run_for(200);
+    EXPECT_THAT(warnings(), HasSubstr("could not be read back"));
+    EXPECT_THAT(target_.copies - copies, testing::AnyOf(3, 4));
+    EXPECT_EQ(generations().size(), 2);
+    tell_of_save(older, {{verdict, "so it is"}});
+    world_.run_for(10);
+    EXPECT_EQ(warnings(), "[]");
+  }
+  EXPECT_EQ(record().generations.size(), 1);
+}
+
+TEST_F(KeptCopies, ReadingAllDatasetsBackIsPacedToFitInARound) {
+  start_saving_often();
+  await_copy_of(2);
+  target_.denies_until = kForEver;
+  most_datasets_until(400);
+  const Json how = tell_of_save(record().generations.back(), Json::object());
+  EXPECT_LT(how.at("seconds").get<double>() * static_cast<double>(stored(DatasetKind::records)),
+            24 * 60);
 }
 
 class KeptCopiesUnderFaults : public KeptCopies, public testing::WithParamInterface<int> {};

@@ -80,6 +80,7 @@ void Target::copy(const Errand& errand, const CopyErrand& task) {
 }
 
 void Target::fetch(const Errand& errand, const FetchErrand& task) {
+  if (unreadable.contains(task.source)) return report(errand.id, {{"error", "Input/output error"}});
   if (!has_sound(errand.place.address, task.source))
     return report(errand.id, {{"error", "it fails its checksum"}, {"is_damage", true}});
   Json body = Json::object();

@@ -19,6 +19,7 @@ class Target {
   double denies_until = 0;
   bool is_taken = false;        // the next copy finds another cluster's index
   std::set<DatasetId> damaged;  // until they are written again
+  std::set<DatasetId> unreadable;
 
   std::map<std::string, std::vector<Manifest>> generations;  // by the address of their index
   bool ends_scrubs = true;

@@ -1,6 +1,5 @@
 // The parts of an export or a pack get one save, or else a refusal.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "leader/world.hpp"
 
@@ -114,10 +113,23 @@ TEST_F(Transfers, APartOfAPackThatWasForgottenIsNotCountedOnceTheCaseHasChanged)
   EXPECT_EQ(end(2, forget_a_part_and_pack_another_case()), 404);
 }
 
-TEST_F(Transfers, KnownIssueItIsCountedIfTheCaseHasChangedBack) {
+TEST_F(Transfers, NorIsItCountedIfTheCaseHasChangedBack) {
   const Json silent = forget_a_part_and_pack_another_case();
   ASSERT_EQ(world.ask("resize", job, {{"workers", 2}}).status, 200);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(end(2, silent), 404), "200");
+  EXPECT_EQ(end(2, silent), 404);
+}
+
+TEST_F(Transfers, NorIfTheOthersLackASnapshotThatHasBeenArchived) {
+  request["pack"] = true;
+  world.run_for(10);
+  world.ask("pause", job);
+  world.run_until(job, "paused", 10);
+  const Json silent = begin(2).body;
+  world.run_for(100);
+  ASSERT_EQ(world.ask("forget", job, {{"step", silent["snapshots"][0]["step"]}}).status, 200);
+  EXPECT_TRUE(fetch(1)[1].empty());
+  request["contents"] = silent.value("contents", "");
+  EXPECT_EQ(end(2, silent), 404);
 }
 
 TEST_F(Transfers, APartThatEndsLateIsCountedIfTheJobHasNotSavedAndMaySaySoTwice) {

@@ -71,6 +71,21 @@ TEST_F(FolderPlaceTest, ACallThatHangsIsLeftBehind) {
   const File lets_them_return(folder.path() / "hung", O_RDWR);
 }
 
+TEST_F(FolderPlaceTest, CallsThatHangAreFewAndHoldUpNoOtherFolder) {
+  ASSERT_EQ(::mkfifo((folder.path() / "hung").c_str(), 0600), 0);
+  const auto hasty = Place::open({folder.path()}, {.patience = Seconds(0.001)});
+  for (Index call = 0; call < 70; ++call) EXPECT_ANY_THROW(hasty->read_whole("hung"));
+  EXPECT_THAT([&] { place->list(); }, ThrowsMessage<std::runtime_error>(HasSubstr("not tried")));
+  const TemporaryFolder other;
+  EXPECT_NO_THROW(Place::open({other.path()})->write_whole("file", {}));
+  const File lets_them_return(folder.path() / "hung", O_RDWR);
+}
+
+TEST_F(FolderPlaceTest, AnyErrorOfOneFileMakesItUnreadableAndNotMissing) {
+  std::filesystem::create_symlink("loop", folder.path() / "loop");
+  EXPECT_THROW(place->read("loop", 0, 1), UnreadableFile);
+}
+
 TEST(PlaceAddress, HasOneForm) {
   EXPECT_EQ(place_address("/a//b/../c/"), "/a/c");
   EXPECT_EQ(place_address("a"), std::filesystem::current_path() / "a");

@@ -117,5 +117,15 @@ TEST(S3Answers, ADeniedKeyIsMissingIfTheListingLacksIt) {
   EXPECT_THROW(server->read_whole("file"), NoSuchFile);
 }
 
+TEST(S3Answers, AListedKeyThatIsNotGivenIsUnreadable) {
+  for (const char* code : {"AccessDenied", "InvalidObjectState"}) {
+    const ScriptedServer server({refusal("GET", 403, code),
+                                 {"prefix=", 200,
+                                  "<ListBucketResult><Contents><Key>p/file</Key><Size>1</Size></"
+                                  "Contents></ListBucketResult>"}});
+    EXPECT_THROW(server->read("file", 0, 1), UnreadableFile);
+  }
+}
+
 }  // namespace
 }  // namespace millrace

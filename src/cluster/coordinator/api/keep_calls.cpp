@@ -1,6 +1,6 @@
 // Credentials go no further than these calls before they are encrypted.
 #include "cluster/coordinator/api/call.hpp"
-#include "places/place.hpp"
+#include "files/pack/kept_pack.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -41,9 +41,11 @@ HttpResponse try_target(const Call& call) {
     const std::string folder = "trial-" + to_hex(random_bytes(8)), name = folder + "/file";
     place->create();
     place->write_whole(name, bytes_of(name));
-    place->read_whole(name);
+    if (text_of(place->read_whole(name)) != name)
+      fail("a file does not read back as it was written");
     Place::open(target.inside(folder))->list();
     place->remove(name);
+    if (!is_in_s3(target.address)) mark_target(*place);
   } catch (const std::runtime_error& error) {
     fail<BadInput>("the leading coordinator cannot use that target: {}", error.what());
   }
@@ -53,7 +55,7 @@ HttpResponse try_target(const Call& call) {
 HttpResponse change_keeping(const Call& call) {
   const Json body = administrators_body(call);
   Json order = Json::object();
-  for (const char* const name : {"every", "off", "turn"})
+  for (const char* const name : {"every", "off", "turn", "tried"})
     if (body.contains(name)) order[name] = body[name];
   if (body.contains("target")) order["place"] = place_in(call, body, "target");
   return response_for(call.ask("keep", "", std::move(order)));

@@ -36,7 +36,9 @@ class Deliveries {
       plan();
       begin();
       pause_unless_stopped(run_.stop, pause);
-      ask_some(begun_, kLanes);
+      // Every worker must hear of new keys.
+      const KeptPlace before = std::exchange(place_, run_.place.latest());
+      ask_some(begun_, before == place_ ? kLanes : itinerary_.shards);
       pause = settle() ? kFirstPause : std::min(2 * pause, kLongestPause);
     }
     report();
@@ -99,6 +101,7 @@ class Deliveries {
 
   void ask(Shard& shard) const {
     if (run_.stop.stop_requested()) fail("the errand has been given up");
+    shard.trip.delivery.place = place_;
     try {
       shard.checksum = ask_for(shard.trip.delivery, shard.trip.worker, run_.key, run_.stop);
     } catch (const std::runtime_error& error) {
@@ -121,6 +124,7 @@ class Deliveries {
 
   const ErrandRun& run_;
   const Itinerary& itinerary_;
+  KeptPlace place_ = run_.place.latest();
   std::vector<Itinerary::Try> unplanned_;
   std::vector<Shard> waiting_;               // for their workers to have room
   std::vector<Shard> begun_;                 // the earliest first
@@ -162,13 +166,28 @@ void deliver_by_holders(const ErrandRun& run, const DatasetAccess& access,
                         std::span<const ShardRecord* const> shards, const Delivery& model) {
   const auto plan = [&](std::span<const Itinerary::Try> tries) {
     std::vector<Trip> trips;
-    for (const auto& [number, failures] : tries) {
+    for (const auto& [number, failures] : tries)
       trips.push_back(trip_of_holder(access, *shards[number], failures, model));
-      trips.back().delivery.place = run.errand.place;
-    }
     return trips;
   };
   deliver_all(run, {std::ssize(shards), plan});
+}
+
+void check_by_any(const ErrandRun& run, const Manifest& manifest, const Directory& workers,
+                  double seconds) {
+  if (workers.empty()) fail("no worker is up");
+  const auto plan = [&](std::span<const Itinerary::Try> tries) {
+    std::vector<Trip> trips;
+    for (const auto& [number, failures] : tries) {
+      const auto& worker = *std::next(workers.begin(), (number + failures) % std::ssize(workers));
+      trips.push_back({worker.first,
+                       {.shard = {manifest.id, manifest.shards[number], {}, {worker}},
+                        .seconds = seconds,
+                        .only_checks = true}});
+    }
+    return trips;
+  };
+  deliver_all(run, {std::ssize(manifest.shards), plan});
 }
 
 }  // namespace millrace::coordinator

@@ -5,6 +5,7 @@
 
 #include "cluster/coordinator/leadership.hpp"
 #include "saving/kept/delivery.hpp"
+#include "saving/kept/renewable_place.hpp"
 
 namespace millrace::coordinator {
 
@@ -12,6 +13,7 @@ struct ErrandRun {
   Leadership& leadership;
   const ClusterKey& key;
   const leader::Errand& errand;
+  RenewablePlace place;  // the errand's, with the latest keys
   std::stop_token stop;  // once the leader no longer lists the errand
   std::stop_token term_end;
 
@@ -23,7 +25,7 @@ struct ErrandRun {
 // One try at moving one shard.
 struct Trip {
   NodeName worker;
-  Delivery delivery;  // without its token
+  Delivery delivery;  // without its token and place
   // With the nodes that failed, if the fault was not the place's.
   std::function<void(const std::vector<NodeName>&, const std::string& why)> on_failure =
       [](const auto&, const auto&) {};
@@ -55,9 +57,18 @@ void deliver_all(const ErrandRun& run, const Itinerary& itinerary);
 void deliver_by_holders(const ErrandRun& run, const DatasetAccess& access,
                         std::span<const ShardRecord* const> shards, const Delivery& model);
 
-// Each does its errand and tells the leader, or throws. The first returns whether the place is now
-// due to be scrubbed.
-bool write_copy(const ErrandRun& run, const leader::CopyErrand& task);
+// The same, by any of these workers, for deliveries that only check.
+void check_by_any(const ErrandRun& run, const Manifest& manifest, const Directory& workers,
+                  double seconds);
+
+// What is due to be read back from a place.
+struct ReadBack {
+  std::set<DatasetId> datasets;
+  bool is_scrub = false;  // they are all that it has
+};
+
+// Each does its errand and tells the leader, or throws.
+ReadBack write_copy(const ErrandRun& run, const leader::CopyErrand& task);
 void fetch_dataset(const ErrandRun& run, const leader::FetchErrand& task);
 
 }  // namespace millrace::coordinator

@@ -10,8 +10,7 @@ namespace {
 
 constexpr Seconds kLookInterval{0.2};
 
-// Returns whether its place is due to be scrubbed.
-bool do_errand(const ErrandRun& run) {
+ReadBack do_errand(const ErrandRun& run) {
   try {
     if (const auto* const copy = std::get_if<leader::CopyErrand>(&run.errand.task))
       return write_copy(run, *copy);
@@ -21,7 +20,7 @@ bool do_errand(const ErrandRun& run) {
     run.tell("keep_report", {{"error", error.what()},
                              {"is_damage", dynamic_cast<const KeptDamage*>(&error) != nullptr}});
   }
-  return false;
+  return {};
 }
 
 }  // namespace
@@ -50,12 +49,19 @@ Seconds ErrandRunner::follow_leader() {
   if (leadership) {
     for (const auto& errand : leadership->view(std::mem_fn(&Leader::errands))) {
       listed.insert(errand->id);
-      if (running_.contains(errand->id)) continue;
-      Running begun{leadership->term()};
-      const ErrandRun run{*leadership, key_, *errand, begun.stop.get_token(),
+      if (const auto known = running_.find(errand->id); known != running_.end()) {
+        known->second.place.renew(errand->place);
+        continue;
+      }
+      Running begun{leadership->term(), RenewablePlace(errand->place)};
+      const ErrandRun run{*leadership,
+                          key_,
+                          *errand,
+                          begun.place,
+                          begun.stop.get_token(),
                           begun.term_end.get_token()};
       begun.thread = std::async(std::launch::async, [this, leadership, errand, run] {
-        if (do_errand(run)) scrubber_.add(leadership, errand);
+        scrubber_.add(leadership, errand, do_errand(run));
       });
       running_.emplace(errand->id, std::move(begun));
     }

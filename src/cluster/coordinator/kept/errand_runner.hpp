@@ -18,6 +18,7 @@ class ErrandRunner {
  private:
   struct Running {
     Index term = 0;
+    RenewablePlace place;
     std::stop_source stop;
     std::stop_source term_end;
     std::future<void> thread;

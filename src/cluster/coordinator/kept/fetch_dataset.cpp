@@ -5,8 +5,7 @@ namespace millrace::coordinator {
 namespace {
 
 Manifest manifest_in_index(const ErrandRun& run, const leader::FetchErrand& task) {
-  PackIndex index =
-      read_generation(*Place::open(run.errand.place.access(run.key), {run.stop}), task.index);
+  PackIndex index = read_generation(*run.place.open(run.key, {run.stop}), task.index);
   if (index.datasets.empty() || index.datasets.front().manifest.id != task.source)
     fail<KeptDamage>("{} is the index of another save", task.index);
   return std::move(index.datasets.front().manifest);
@@ -43,8 +42,7 @@ class Fetch {
     placed_[number] = {place.at("record"), place.at("boots")};
     const ShardRecord& record = placed_[number].record;
     return {record.placement.owner,
-            {.place = run_.errand.place,
-             .shard = {place.at("shard").get<ShardId>().dataset, record, {}, place.at("directory")},
+            {.shard = {place.at("shard").get<ShardId>().dataset, record, {}, place.at("directory")},
              .fetched = sources_[number].second},
             [this, owner = record.placement.owner](const auto& failed, const auto& why) {
               run_.tell("keep_failed", {{"owner", owner}, {"failed", failed}, {"error", why}});

@@ -1,8 +1,5 @@
 #include "cluster/coordinator/kept/scrubber.hpp"
 
-#include <spdlog/spdlog.h>
-
-#include "cluster/coordinator/kept/errand_run.hpp"
 #include "files/pack/kept_pack.hpp"
 
 namespace millrace::coordinator {
@@ -10,21 +7,34 @@ namespace {
 
 constexpr Seconds kRest{60};
 
-// Throws only once the term is over.
-void scrub(const ErrandRun& run, const DatasetId& id, double seconds) {
-  Json body{{"place", run.errand.place.address}, {"dataset", id}};
-  if (!run.tell("keep_scrub", body).at("is_kept")) return;
-  const auto access = run.leadership.view([&](const Leader& leader) { return leader.dataset(id); });
-  if (!access) return;
-  try {
+void read_back(const ErrandRun& run, const DatasetId& id, const Json& how) {
+  run.place.renew(how.at("way"));
+  const double seconds = how.at("seconds");
+  std::optional<PackIndex> index;
+  if (how.contains("index"))
+    index = read_generation(*run.place.open(run.key, {run.stop}), how.at("index"));
+  if (const auto access =
+          run.leadership.view([&](const Leader& leader) { return leader.dataset(id); }))
     deliver_by_holders(run, *access, shards_not_in({}, *access->manifest),
                        {.seconds = seconds, .only_checks = true});
+  else if (index)
+    check_by_any(run, index->datasets.at(0).manifest, how.at("readers"), seconds);
+}
+
+// Throws only once the term is over.
+void scrub(const ErrandRun& run, const DatasetId& id) {
+  Json body{{"place", run.errand.place.address}, {"dataset", id}};
+  const Json how = run.tell("keep_scrub", body);
+  if (!how.at("is_kept")) return;
+  try {
+    read_back(run, id, how);
+    body["is_sound"] = true;
   } catch (const KeptDamage& damage) {
     body["damage"] = damage.what();
-    run.tell("keep_scrub", body);
   } catch (const std::runtime_error& error) {
-    spdlog::warn("{}: {} was not read back: {}", run.errand.place.address, id.text(), error.what());
+    body["unread"] = error.what();
   }
+  if (!run.stop.stop_requested()) run.tell("keep_scrub", body);
 }
 
 }  // namespace
@@ -38,11 +48,15 @@ Scrubber::~Scrubber() {
 }
 
 void Scrubber::add(std::shared_ptr<Leadership> leadership,
-                   std::shared_ptr<const leader::Errand> copy) {
+                   std::shared_ptr<const leader::Errand> copy, ReadBack due) {
+  if (due.datasets.empty()) return;
   const std::lock_guard lock(mutex_);
   const auto same = std::ranges::find(turns_, copy->place.address,
-                                      [](const Turn& turn) { return turn.copy->place.address; });
-  (same == turns_.end() ? turns_.emplace_back() : *same) = {std::move(leadership), std::move(copy)};
+                                      [](const Turn& each) { return each.copy->place.address; });
+  Turn& turn = same == turns_.end() ? turns_.emplace_back() : *same;
+  due.datasets.merge(turn.due.datasets);
+  due.is_scrub |= turn.due.is_scrub;
+  turn = {std::move(leadership), std::move(copy), std::move(due)};
   thread_.wake();
 }
 
@@ -52,13 +66,13 @@ Seconds Scrubber::scrub_next() {
   const Turn turn = std::move(turns_.front());
   turns_.pop_front();
   lock.unlock();
-  const ErrandRun run{*turn.leadership, key_, *turn.copy, stop_.get_token()};
-  const auto& task = std::get<leader::CopyErrand>(turn.copy->task);
-  for (const leader::CopyErrand::Item& item : task.items)
-    if (!item.is_unreadable && !stop_.stop_requested()) scrub(run, item.dataset, task.seconds);
-  if (!stop_.stop_requested())
+  const ErrandRun run{*turn.leadership, key_, *turn.copy, RenewablePlace(turn.copy->place),
+                      stop_.get_token()};
+  for (const DatasetId& id : turn.due.datasets)
+    if (!stop_.stop_requested()) scrub(run, id);
+  if (turn.due.is_scrub && !stop_.stop_requested())
     run.tell("keep_scrub", {{"place", run.errand.place.address},
-                            {"dataset", task.items.front().dataset},
+                            {"dataset", *turn.due.datasets.begin()},
                             {"is_done", true}});
   return Seconds(0);
 }

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "cluster/coordinator/background.hpp"
-#include "cluster/coordinator/leadership.hpp"
+#include "cluster/coordinator/kept/errand_run.hpp"
 
 namespace millrace::coordinator {
 
@@ -14,13 +14,15 @@ class Scrubber {
   explicit Scrubber(ClusterKey key);
   ~Scrubber();
 
-  // For a copy that has committed. It takes the turn of any that waits with the same place.
-  void add(std::shared_ptr<Leadership> leadership, std::shared_ptr<const leader::Errand> copy);
+  // For a copy that has committed. It shares the turn of any that waits with the same place.
+  void add(std::shared_ptr<Leadership> leadership, std::shared_ptr<const leader::Errand> copy,
+           ReadBack due);
 
  private:
   struct Turn {
     std::shared_ptr<Leadership> leadership;
     std::shared_ptr<const leader::Errand> copy;
+    ReadBack due;
   };
 
   Seconds scrub_next();

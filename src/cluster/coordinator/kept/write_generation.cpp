@@ -10,6 +10,9 @@
 //
 // Only what the first listing had is ever removed. No later generation can need it, since a job's
 // saves only move forward. So a removal is right however late it happens.
+//
+// A generation that the leader has recorded keeps its files, whatever is found of its index. No
+// failed read of an earlier generation prevents a new one.
 #include <spdlog/spdlog.h>
 
 #include "base/lanes.hpp"
@@ -37,8 +40,8 @@ class GenerationWriter {
   GenerationWriter(const ErrandRun& run, const CopyErrand& task)
       : run_(run),
         task_(task),
-        access_(run.errand.place.access(run.key)),
-        place_(Place::open(access_, {run.stop})),
+        access_(run.place.latest().access(run.key)),
+        place_(run.place.open(run.key, {run.stop})),
         index_{{},
                task.job,
                task.submitted,
@@ -47,34 +50,82 @@ class GenerationWriter {
                as_binary(task.records)},
         name_{task.record.begun, index_.step, task.author} {}
 
-  bool write() {
-    write_claim();
-    before_ = place_->list();
-    run_.leadership.confirm();
-    if (is_anothers(before_)) return leave_folder();
-    read_earlier_generations();
-    remove_leftovers();
-    if (!before_.contains(kLabel)) write_label();
-    const FileSizes written = write_datasets();
-    write_rows();
-    const FileSizes after = place_->list();
-    run_.leadership.confirm();
-    if (is_anothers(after)) return leave_folder();
-    require_files(written, after);
-    place_->write_whole(name_.text(), bytes_of(index_.text()));
-    read_generation(*place_, name_.text());
-    const Json taken = run_.tell("keep_report", report_on(after));
+  ReadBack write() {
+    std::optional<Json> report;
+    try {
+      report = write_files();
+    } catch (const std::runtime_error&) {
+      tell_of_damage();
+      throw;
+    }
+    if (!report) return leave_folder();
+    const Json taken = run_.tell("keep_report", *report);
     indexes_[name_.text()] = std::move(index_);
     remove(needless_beside(taken.at("staying")));
-    return taken.at("scrubs");
+    return {taken.at("to_read"), taken.at("scrubs")};
   }
 
  private:
-  // It makes the job's folder, but never the target, which may be a share that is not mounted.
-  void write_claim() const {
-    const std::size_t slash = access_.address.rfind('/');
-    Place::open({access_.address.substr(0, slash), access_.s3}, {run_.stop})
-        ->write_whole(access_.address.substr(slash + 1) + "/" + name_.claim(), {});
+  // Returns the report on it, or nothing if the folder is another's.
+  std::optional<Json> write_files() {
+    require_mark();
+    // It makes the job's folder, but never the target.
+    open_target()->write_whole(Path(access_.address).filename() / name_.claim(), {});
+    before_ = place_->list();
+    run_.leadership.confirm();
+    read_earlier_generations();
+    if (is_anothers(before_)) return std::nullopt;
+    remove_leftovers();
+    if (!before_.contains(kLabel)) write_label();
+    const FileSizes written = write_datasets();
+    list_lost_output();
+    write_rows();
+    require_mark();
+    const FileSizes after = place_->list();
+    run_.leadership.confirm();
+    if (is_anothers(after)) return std::nullopt;
+    require_files(written, after);
+    place_->write_whole(name_.text(), bytes_of(index_.text()));
+    read_generation(*place_, name_.text());
+    return report_on(after);
+  }
+
+  std::unique_ptr<Place> open_target() const {
+    return Place::open({access_.address.substr(0, access_.address.rfind('/')), access_.s3},
+                       {run_.stop});
+  }
+
+  // A generation there shows as well that it is the share, and that only the mark has gone.
+  void require_mark() const {
+    if (is_in_s3(access_.address)) return;
+    const auto target = open_target();
+    if (may_have(*target, kTargetsMark)) return;
+    const auto is_there = [&](const leader::Generation& each) {
+      return may_have(*target, Path(each.place).filename() / each.index);
+    };
+    if (task_.needs_mark && std::ranges::none_of(task_.record.generations, is_there))
+      fail(
+          "{} has no file {}, so it may not be mounted; if it is, run `millrace cluster keep` with "
+          "it again",
+          Path(access_.address).parent_path().string(), kTargetsMark);
+    mark_target(*target);
+  }
+
+  // For a try that makes no generation. The leader must not go on showing those that are useless.
+  void tell_of_damage() {
+    for (const leader::Generation& each : task_.record.generations) {
+      if (const auto index = indexes_.find(each.index); index != indexes_.end())
+        note_lack(each.index, index->second, before_);
+      if (damaged_.contains(each.index)) tell_of(each.save, "damage", damaged_.at(each.index));
+    }
+  }
+
+  void tell_of(const DatasetId& id, const char* verdict, const std::string& why) const {
+    run_.tell("keep_scrub", {{"place", access_.address}, {"dataset", id}, {verdict, why}});
+  }
+
+  void note_lack(const std::string& name, const PackIndex& index, const FileSizes& files) {
+    if (auto lack = lack_of(files_of(index.datasets.at(0).manifest), files)) damaged_[name] = *lack;
   }
 
   void write_label() const {
@@ -92,27 +143,42 @@ class GenerationWriter {
     return std::ranges::any_of(files, [&](const auto& file) {
       const auto name = GenerationName::of_index_or_claim(file.first);
       return name && name->number > last &&
-             (name->number > record.begun || std::ranges::count(record.authors, name->author) == 0);
+             std::ranges::none_of(record.beginners, [&](const auto& begun) {
+               return name->author == begun.first && name->number <= begun.second;
+             });
     });
   }
 
-  bool leave_folder() const {
+  ReadBack leave_folder() {
     remove({name_.claim()});
+    tell_of_damage();
     run_.tell("keep_report", {{"is_taken", true}, {"error", "it is moving to a new folder"}});
-    return false;
+    return {};
   }
 
   void read_earlier_generations() {
     for (const leader::Generation& each : task_.record.generations) {
       if (each.place != access_.address) continue;
-      try {
-        const PackIndex& index = indexes_[each.index] = read_generation(*place_, each.index);
+      judge(each.index, [&] {
+        const PackIndex& index =
+            indexes_.emplace(each.index, read_generation(*place_, each.index)).first->second;
         // Any run that was full is the same in every later generation.
         index_.rows = index.rows;
         if (index.step != index_.step) index_.rows.resize(index.step.value / kRowsInARun);
-      } catch (const KeptDamage& damage) {
-        damaged_[each.index] = damage.what();
-      }
+        for (const auto& [name, bytes] : files_of(index))
+          if (has_file(before_, name, bytes)) trusted_[name] = bytes;
+      });
+    }
+  }
+
+  // Notes what `read` finds wrong with the earlier generation that has that index.
+  void judge(const std::string& index, const std::function<void()>& read) {
+    try {
+      read();
+    } catch (const KeptDamage& damage) {
+      damaged_[index] = damage.what();
+    } catch (const std::runtime_error& error) {
+      unread_[index] = error.what();
     }
   }
 
@@ -131,6 +197,7 @@ class GenerationWriter {
   // Returns the files that must now be there. The index also lists any output that neither the
   // cluster nor the place has whole, so that `unpack` can say what it lacks.
   FileSizes write_datasets() {
+    if (task_.seconds == 0) trusted_ = before_;  // its last try ran out of time
     const Index count = std::ssize(task_.items);
     index_.datasets.resize(count);
     const auto write_one = [&](Index number) {
@@ -152,11 +219,30 @@ class GenerationWriter {
   PackedDataset write_dataset(const CopyErrand::Item& item) const {
     static const FileSizes none;
     const DatasetAccess access = access_to(run_, item.dataset);
-    const FileSizes& trusted = task_.unsound.contains(item.dataset) ? none : before_;
+    const FileSizes& trusted = task_.unsound.contains(item.dataset) ? none : trusted_;
     if (!item.is_unreadable)
       deliver_by_holders(run_, access, shards_not_in(trusted, *access.manifest),
                          {.seconds = task_.seconds});
     return PackedDataset::of(*access.manifest, item.is_snapshot);
+  }
+
+  // The earlier generations may have the only manifests of it that are left.
+  void list_lost_output() {
+    for (const DatasetId& id : task_.lost) {
+      const PackedDataset* known = nullptr;
+      for (const auto& [name, earlier] : indexes_)
+        for (const PackedDataset& dataset : earlier.datasets)
+          if (dataset.manifest.id == id) known = &dataset;
+      const auto is_later = [&](const PackedDataset& other) {
+        return std::pair(other.manifest.id.kind, other.manifest.id.step) >
+               std::pair(id.kind, id.step);
+      };
+      std::vector<PackedDataset>& all = index_.datasets;
+      if (known == nullptr)
+        index_.lost.push_back(id);
+      else if (known->is_snapshot || id.kind == DatasetKind::records)
+        all.insert(std::find_if(all.begin() + 1, all.end(), is_later), *known);
+    }
   }
 
   // Makes either of its files from the other, if need be. False if neither is sound.
@@ -185,22 +271,23 @@ class GenerationWriter {
       if (!mend(run)) fail("its rows do not read back as they were written");
     });
     for (const auto& [name, earlier] : indexes_)
-      if (!earlier.rows.empty() && !mend(earlier.rows.back()))
-        damaged_[name] = fmt::format("the last rows of step {} are lost", earlier.step);
+      judge(name, [&, &rows = earlier.rows] {
+        if (!rows.empty() && !mend(rows.back())) read_rows(*place_, rows.back());
+      });
   }
 
   // An earlier generation is given up only for its own index, save or rows, and never for output.
   Json report_on(const FileSizes& after) {
     std::string mended;
     for (const auto& [name, index] : indexes_) {
-      if (auto lack = lack_of(files_of(index.datasets.at(0).manifest), after))
-        damaged_[name] = *lack;
+      note_lack(name, index, after);
       FileSizes there = files_of(index);
       std::erase_if(there, [&](auto& file) { return !has_file(after, file.first, file.second); });
       mended = lack_of(there, before_).value_or(mended);
     }
     return {{"index", name_.text()},
-            {"lacks_output", lack_of(files_of(index_), after).has_value()},
+            {"lacks_output", lack_of(files_of(index_), after) || !index_.lost.empty()},
+            {"unread", unread_},
             {"damaged", damaged_},
             {"mended", mended}};
   }
@@ -213,9 +300,14 @@ class GenerationWriter {
     }
     std::set<std::string> live;
     for (const CopyErrand::Item& item : task_.items) live.insert(kept_folder(item.dataset));
+    for (const DatasetId& id : task_.lost) live.insert(kept_folder(id));
+    std::optional<Step> unlisted;  // of the latest that stays, and whose files are not known
+    for (const leader::Generation& each : task_.record.generations)
+      if (needed.contains(each.index) && !indexes_.contains(each.index)) unlisted = each.save.step;
     std::vector<std::string> names;
     for (const auto& [name, bytes] : before_)
       if (!needed.contains(name) && is_kept_name(name) &&
+          !(unlisted && may_be_needed_at(name, *unlisted)) &&
           (is_partial_path(name) || !live.contains(name.substr(0, name.find('/') + 1))))
         names.push_back(name);
     return names;
@@ -227,7 +319,7 @@ class GenerationWriter {
     std::array<std::vector<std::string>, 2> turns;
     for (const std::string& name : all) turns[GenerationName::parse(name) ? 0 : 1].push_back(name);
     try {
-      const auto place = Place::open(access_, {run_.term_end});
+      const auto place = run_.place.open(run_.key, {run_.term_end});
       for (const std::vector<std::string>& names : turns)
         for_each_in_lanes(0, std::ssize(names), kLanes,
                           [&](Index at) { place->remove(names[at]); });
@@ -245,18 +337,21 @@ class GenerationWriter {
   PackIndex index_;
   GenerationName name_;
   FileSizes before_;
+  // Those of them that a generation has. What an unfinished try left may never have been read back.
+  FileSizes trusted_;
   std::map<std::string, PackIndex> indexes_;    // of the committed generations that can be read
   std::map<std::string, std::string> damaged_;  // why each earlier one is useless, by its index
+  std::map<std::string, std::string> unread_;   // or could not be checked
 };
 
 }  // namespace
 
-bool write_copy(const ErrandRun& run, const CopyErrand& task) {
+ReadBack write_copy(const ErrandRun& run, const CopyErrand& task) {
   if (!task.items.front().is_pending) return GenerationWriter(run, task).write();
   const DatasetAccess joined = access_to(run, task.items.front().dataset);
   deliver_by_holders(run, joined, shards_not_in({}, *joined.manifest), {.seconds = task.seconds});
   run.tell("keep_report", Json::object());
-  return false;
+  return {};
 }
 
 }  // namespace millrace::coordinator

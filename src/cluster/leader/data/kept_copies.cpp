@@ -1,31 +1,91 @@
 #include "cluster/leader/data/kept_copies.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/save_points.hpp"
 
 namespace millrace::leader {
 namespace {
 
 constexpr double kLeastSlowSeconds = 10;
 
+Index failures_at(const Job& job, const Generation& generation, const DatasetId& id) {
+  const Index* const count = find(job.keeping.failed_fetches, Keeping::Kept(generation.place, id));
+  return count != nullptr ? *count : 0;
+}
+
+// Of its latest place, and not known to be damaged. The oldest is first.
+std::vector<const Generation*> shown_generations(const Job& job) {
+  std::vector<const Generation*> shown;
+  for (const Generation& each : job.durable->progress.kept.generations) {
+    if (job.keeping.unsound.contains({each.place, each.save})) continue;
+    if (!shown.empty() && shown.back()->place != each.place) shown.clear();
+    shown.push_back(&each);
+  }
+  return shown;
+}
+
+std::optional<std::string> why_not_fetched(const Cluster& cluster, const Job& job) {
+  const std::vector<const Generation*> shown = shown_generations(job);
+  const std::optional<DatasetId>& id = job.durable->progress.save;
+  if (shown.empty() || !id || way_to(cluster, shown.back()->place)) return std::nullopt;
+  const Dataset* const save = find(cluster.datasets, *id);
+  if (save == nullptr || !is_unreadable(*save)) return std::nullopt;
+  return fmt::format(
+      "the cluster no longer reads its kept copy; name that target again, or make a new job with "
+      "`millrace unpack {}`",
+      shown.back()->place);
+}
+
 }  // namespace
+
+std::optional<KeptPlace> way_to(const Cluster& cluster, const std::string& place) {
+  const std::optional<KeepTarget>& target = cluster.ledger.keep;
+  if (!target) return std::nullopt;
+  if (!is_in_s3(place)) return KeptPlace{place};
+  if (is_entry_of(place, target->place.address)) return KeptPlace{place, target->place.secrets};
+  for (const KeptPlace& former : target->former)
+    if (is_entry_of(place, former.address)) return KeptPlace{place, former.secrets};
+  return std::nullopt;
+}
 
 std::vector<const Generation*> generations_in_reach(const Cluster& cluster, const Job& job) {
   std::vector<const Generation*> generations;
-  if (const std::optional<KeepTarget>& target = cluster.ledger.keep)
-    for (const Generation& generation : job.progress().kept.generations)
-      if (is_entry_of(generation.place, target->place.address)) generations.push_back(&generation);
+  for (const Generation& generation : job.progress().kept.generations)
+    if (way_to(cluster, generation.place)) generations.push_back(&generation);
+  return generations;
+}
+
+std::vector<const Generation*> generations_with(const Cluster& cluster, const Job& job,
+                                                const DatasetId& id) {
+  const Dataset* const dataset = find(cluster.datasets, id);
+  const bool is_output = dataset != nullptr && dataset->next.kept;
+  std::vector<const Generation*> generations = generations_in_reach(cluster, job);
+  std::erase_if(generations, [&](const Generation* each) {
+    const bool should_have_it = each->save == id || (is_output && id.step <= each->save.step);
+    return !should_have_it || job.keeping.unsound.contains({each->place, id});
+  });
   return generations;
 }
 
 const Generation* generation_with(const Cluster& cluster, const Job& job, const DatasetId& id) {
-  const Dataset* const dataset = find(cluster.datasets, id);
-  const bool is_output = dataset != nullptr && dataset->next.kept;
   const Generation* latest = nullptr;
-  for (const Generation* each : generations_in_reach(cluster, job))
-    if ((each->save == id || (is_output && id.step <= each->save.step)) &&
-        !job.keeping.unsound.contains({each->place, id}))
+  for (const Generation* each : generations_with(cluster, job, id))
+    if (latest == nullptr || failures_at(job, *each, id) <= failures_at(job, *latest, id))
       latest = each;
   return latest;
+}
+
+std::optional<Index> failed_fetches(const Cluster& cluster, const Job& job, const DatasetId& id) {
+  const Generation* const generation = generation_with(cluster, job, id);
+  if (generation == nullptr) return std::nullopt;
+  return failures_at(job, *generation, id);
+}
+
+std::vector<DatasetId> lost_manifests(const Cluster& cluster, const Job& job) {
+  std::vector<DatasetId> ids;
+  for (const auto& [id, is_given_up] : cluster.lost_datasets)
+    if (id.job == job.id && !is_given_up) ids.push_back(id);
+  return ids;
 }
 
 Step earliest_source(const Cluster& cluster, const Job& job) {
@@ -54,14 +114,11 @@ bool joins_wait_for_target(const Cluster& cluster, const Job& job) {
 }
 
 Json kept_view(const Cluster& cluster, const Job& job) {
-  const Generation* latest = nullptr;
-  std::vector<Step> steps;
-  for (const Generation& each : job.durable->progress.kept.generations) {
-    if (job.keeping.unsound.contains({each.place, each.save})) continue;
-    latest = &each;
-    steps.push_back(each.save.step);
-  }
-  if (latest == nullptr) return {};
+  const std::vector<const Generation*> shown = shown_generations(job);
+  if (shown.empty()) return {};
+  const Generation* const latest = shown.back();
+  Json steps = Json::array();
+  for (const Generation* each : shown) steps.push_back(each->save.step);
   return {{"step", latest->save.step},
           {"time", latest->time},
           {"place", latest->place},
@@ -71,13 +128,15 @@ Json kept_view(const Cluster& cluster, const Job& job) {
 }
 
 std::optional<std::string> kept_trouble(const Cluster& cluster, const Job& job) {
-  if (!cluster.ledger.keep) return std::nullopt;
+  if (auto why = why_not_fetched(cluster, job); why || !cluster.ledger.keep) return why;
   const Keeping& keeping = job.keeping;
   if (!keeping.fetches.trouble.empty())
     return "its kept copy cannot be read: " + keeping.fetches.trouble;
   if (!keeping.damage.empty()) return "its kept copy is damaged: " + keeping.damage;
   if (!keeping.copies.trouble.empty())
     return "its kept copy cannot be written: " + keeping.copies.trouble;
+  if (!keeping.unread.empty())
+    return "its kept copy could not be read back: " + keeping.unread.begin()->second;
   if (const RunningCopy* const copy = find(cluster.copying, job.id);
       copy &&
       cluster.now - copy->began > std::max(cluster.ledger.keep->every / 2, kLeastSlowSeconds))

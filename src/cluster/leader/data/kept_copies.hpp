@@ -5,11 +5,21 @@
 
 namespace millrace::leader {
 
-// Those that lie in the present target, which is the only one that the cluster can reach.
+// That place with its keys, if the cluster has a target and can reach the place.
+std::optional<KeptPlace> way_to(const Cluster& cluster, const std::string& place);
 std::vector<const Generation*> generations_in_reach(const Cluster& cluster, const Job& job);
 
-// The latest in reach that should have that dataset and is not known to lack it, or null.
+// Those of them that should have that dataset, and are not known to lack it.
+std::vector<const Generation*> generations_with(const Cluster& cluster, const Job& job,
+                                                const DatasetId& id);
+// The latest of those from which the fewest fetches of it have failed, or null.
 const Generation* generation_with(const Cluster& cluster, const Job& job, const DatasetId& id);
+
+// How many those are, or nothing if there is no such generation.
+std::optional<Index> failed_fetches(const Cluster& cluster, const Job& job, const DatasetId& id);
+
+// The job's datasets whose manifests every coordinator has lost, unless they have been given up.
+std::vector<DatasetId> lost_manifests(const Cluster& cluster, const Job& job);
 
 // The step of the earliest fallback or generation that a rebuild could begin at now,
 Step earliest_source(const Cluster& cluster, const Job& job);

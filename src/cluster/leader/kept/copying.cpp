@@ -13,7 +13,7 @@ namespace millrace::leader {
 namespace {
 
 constexpr std::size_t kMostCopies = 8;  // at once
-constexpr std::size_t kMostAuthors = 16;
+constexpr std::size_t kMostBeginners = 16;
 // A place is read back once in this many intervals, and has a new generation at least as often.
 constexpr double kIntervalsBetweenLooks = 24;
 // The workers' disks hold a further save for as long as its copy takes.
@@ -33,8 +33,28 @@ bool awaits_scrub(const Job& job) {
   return job.progress().kept.owes_scrub && job.keeping.scrub == Keeping::Scrub::none;
 }
 
+std::set<DatasetId> in_doubt(const Keeping& keeping) {
+  std::set<DatasetId> ids;
+  for (const auto& [place, id] : keeping.unsound) ids.insert(id);
+  for (const auto& [kept, why] : keeping.unread) ids.insert(kept.second);
+  return ids;
+}
+
+// By writing a dataset again, or by giving up a generation whose save is damaged.
+bool can_be_mended(const Cluster& cluster, const Job& job) {
+  const auto can_be_written = [&](const DatasetId& id) {
+    const Dataset* const dataset = find(cluster.datasets, id);
+    return dataset != nullptr && !is_unreadable(*dataset) &&
+           (dataset->next.kept || job.progress().save == id);
+  };
+  return std::ranges::any_of(in_doubt(job.keeping), can_be_written) ||
+         std::ranges::any_of(job.progress().kept.generations, [&](const Generation& each) {
+           return job.keeping.unsound.contains({each.place, each.save});
+         });
+}
+
 void settle_scrub(Cluster& cluster, Job& job) {
-  if (job.keeping.scrub != Keeping::Scrub::done || !job.keeping.unsound.empty()) return;
+  if (job.keeping.scrub != Keeping::Scrub::done || !in_doubt(job.keeping).empty()) return;
   job.keeping.scrub = Keeping::Scrub::none;
   job.progress().kept.owes_scrub = false;
   cluster.touch(job.id);
@@ -44,24 +64,24 @@ bool is_due(const Cluster& cluster, const Job& job) {
   const KeepTarget& target = *cluster.ledger.keep;
   const Progress& progress = job.durable->progress;
   const std::vector<Generation>& generations = job.progress().kept.generations;
-  const bool can_be_mended = std::ranges::any_of(job.keeping.unsound, [&](const auto& entry) {
-    const Dataset* const dataset = find(cluster.datasets, entry.second);
-    return dataset != nullptr && !is_unreadable(*dataset);
-  });
   // A try that a change of leader cut short has left no count of failures.
   const bool is_unfinished = job.keeping.copies.failures > 0 || job.progress().kept.begun_step;
-  if (generations.empty() || is_unfinished || can_be_mended || awaits_scrub(job)) return true;
+  if (generations.empty() || is_unfinished || job.keeping.owes_look ||
+      can_be_mended(cluster, job) || awaits_scrub(job))
+    return true;
   const Generation& last = generations.back();
+  if (last.place != job.progress().kept.place) return true;
   const double age = cluster.steady_date() - last.began;
   const bool is_outdated = last.save != progress.save || last.edition != kept_edition(*job.durable);
   if (last.began < target.named || (is_outdated && !progress.life.has_workers())) return true;
   if (is_outdated && uncopied_records(cluster, job) >= kMostUncopiedRecords) return true;
-  return age >= target.every * (is_outdated || last.lacks_output ? 1 : kIntervalsBetweenLooks);
+  const bool is_wanting = is_outdated || last.lacks_output || !job.keeping.unread.empty();
+  return age >= target.every * (is_wanting ? 1 : kIntervalsBetweenLooks);
 }
 
 bool can_be_copied(Cluster& cluster, const Job& job) {
   if (!job.durable || job.deleted || job.is_rebuild() || job.durable->spec->is_placeholder() ||
-      !job.durable->progress.save)
+      !job.durable->progress.save || !job.durable->attempt)
     return false;
   const Dataset* const save = find_committed(cluster, *job.durable->progress.save);
   return save != nullptr && !is_unreadable(*save) && !cluster.copying.contains(job.id) &&
@@ -112,9 +132,9 @@ void note_beginning(Cluster& cluster, Job& job, Step step) {
         fmt::format("{}/job-{}-{}-{}", target, job.id, job.spec().user, cluster.unique_name());
   ++record.begun;
   record.begun_step = step;
-  if (std::ranges::count(record.authors, cluster.author) == 0)
-    record.authors.push_back(cluster.author);
-  if (record.authors.size() > kMostAuthors) record.authors.erase(record.authors.begin());
+  std::erase_if(record.beginners, [&](const auto& each) { return each.first == cluster.author; });
+  record.beginners.emplace_back(cluster.author, record.begun);
+  if (record.beginners.size() > kMostBeginners) record.beginners.erase(record.beginners.begin());
   cluster.touch(job.id);
 }
 
@@ -131,8 +151,10 @@ void begin_copy(Cluster& cluster, Job& job) {
                   .items = hold_items(cluster, job, *progress.save),
                   .record = record,
                   .author = cluster.author,
+                  .needs_mark = target.is_marked,
+                  .lost = lost_manifests(cluster, job),
+                  .unsound = in_doubt(job.keeping),
                   .seconds = seconds_to_spread(target, job)};
-  for (const auto& [place, dataset] : job.keeping.unsound) task.unsound.insert(dataset);
   Errand errand{cluster.unique_name(), {record.place, target.place.secrets}, std::move(task)};
   cluster.copying[job.id] = {std::make_shared<const Errand>(std::move(errand)),
                              {.number = record.begun,
@@ -161,29 +183,37 @@ void begin_copy_of_join(Cluster& cluster, Job& job) {
 }
 
 // A save that is under way has taken its room already, unless it is in trouble.
-bool lacks_room_to_save(Cluster& cluster, const Job& job) {
-  if ((!job.run && !job.life().is_active()) || !job.next.attempt) return false;
-  if (job.run && !job.run->saves.empty() && job.run->save_trouble.empty()) return false;
-  const Index bytes = disk_bytes_of_a_save(cluster, job);
-  return std::ranges::any_of(job.members(), [&](const Member& member) {
-    const Worker* const worker = find(cluster.workers, member.name);
-    return worker != nullptr && worker->up() && usable_bytes(*worker) < bytes;
-  });
+std::set<NodeName> lacking_room_to_save(Cluster& cluster) {
+  std::set<NodeName> names;
+  for (const auto& [id, job] : cluster.jobs) {
+    const bool is_to_save = job.run ? job.run->saves.empty() || !job.run->save_trouble.empty()
+                                    : job.life().is_active() && cluster.copying.contains(id);
+    if (!is_to_save || !job.next.attempt) continue;
+    const Index bytes = disk_bytes_of_a_save(cluster, job);
+    for (const Member& member : job.members())
+      if (const Worker* const worker = find(cluster.workers, member.name);
+          worker != nullptr && worker->up() && usable_bytes(*worker) < bytes)
+        names.insert(member.name);
+  }
+  return names;
 }
 
-// Only a copy whose save has been replaced takes any room.
+// Only a copy whose save has been replaced takes any room, and only where that save lies.
 void give_way_to_saves(Cluster& cluster) {
   std::vector<Job*> pinning;
   for (const auto& [id, copy] : cluster.copying)
     if (Job& job = cluster.jobs.at(id);
         !is_only_of_a_join(copy) && job.progress().save != copy.generation.save)
       pinning.push_back(&job);
-  if (pinning.empty() || std::ranges::none_of(cluster.jobs, [&](const auto& entry) {
-        const Job& job = entry.second;
-        return (job.run || cluster.copying.contains(job.id)) && lacks_room_to_save(cluster, job);
-      }))
-    return;
+  if (pinning.empty()) return;
+  const std::set<NodeName> cramped = lacking_room_to_save(cluster);
+  if (cramped.empty()) return;
   for (Job* const job : pinning) {
+    const Dataset* const save = find(cluster.datasets, cluster.copying.at(job->id).generation.save);
+    if (save == nullptr ||
+        std::ranges::none_of(holders_of(cluster, *save),
+                             [&](const NodeName& name) { return cramped.contains(name); }))
+      continue;
     end_copy(cluster, job->id);
     job->keeping.hurries = true;
     note_failure(cluster, *job, job->keeping.copies,
@@ -221,6 +251,7 @@ bool is_scrub_due(const KeepTarget& target, const KeptRecord& record, const Gene
 }
 
 void commit(Cluster& cluster, Job& job, const RunningCopy& copy, const Json& report) {
+  if (!std::exchange(cluster.ledger.keep->is_marked, true)) cluster.touch(Singleton::ledger);
   KeptRecord& record = job.progress().kept;
   Generation made = copy.generation;
   made.index = report.at("index");
@@ -241,7 +272,8 @@ void commit(Cluster& cluster, Job& job, const RunningCopy& copy, const Json& rep
     tell(cluster, job, "save", fmt::format("step {} is kept in {}", made.save.step, made.place));
   add_generation(record.generations, std::move(made));
   record.begun_step.reset();
-  record.authors.clear();
+  record.beginners.clear();
+  job.keeping.owes_look = false;
   cluster.touch(job.id);
   job.keeping.copies = {.next_at = cluster.now};
   job.keeping.hurries = false;
@@ -256,7 +288,42 @@ void forget_mended(Keeping& keeping, const RunningCopy& copy) {
   if (keeping.damage_at <= copy.began) keeping.damage.clear();
 }
 
+// Returns what the copy has left unread in its place, to be tried again.
+std::vector<DatasetId> settle_unread(Cluster& cluster, Job& job, const CopyErrand& task,
+                                     const Json& report) {
+  const KeptRecord& record = job.progress().kept;
+  std::erase_if(job.keeping.unread, [&](const auto& each) {
+    const auto& [place, id] = each.first;
+    return place != record.place || mends(task, id) || generation_with(cluster, job, id) == nullptr;
+  });
+  for (const Json unread = report.value("unread", Json::object());
+       const Generation& each : record.generations)
+    if (unread.contains(each.index))
+      note_unread(cluster, job, {each.place, each.save}, unread[each.index]);
+  std::vector<DatasetId> left;
+  left.reserve(job.keeping.unread.size());
+  for (const auto& [kept, why] : job.keeping.unread) left.push_back(kept.second);
+  return left;
+}
+
 }  // namespace
+
+void doubt_places(Cluster& cluster, Records records) {
+  if (records == Records::current) return;
+  for (auto& [id, job] : cluster.jobs) {
+    job.keeping.owes_look = true;
+    if (records == Records::copied && !std::exchange(job.progress().kept.place, "").empty())
+      cluster.touch(id);
+  }
+}
+
+// Datasets are read one at a time, and all should have had their turn in half of a round.
+double seconds_to_read_back(const Cluster& cluster, const Job& job) {
+  const KeepTarget& target = *cluster.ledger.keep;
+  const auto datasets = static_cast<double>(cluster.datasets.size() + cluster.jobs.size());
+  return std::min(seconds_to_spread(target, job),
+                  target.every * kIntervalsBetweenLooks / 2 / datasets);
+}
 
 void tend_copying(Cluster& cluster) {
   std::vector<JobId> void_copies;
@@ -317,10 +384,16 @@ Json take_copy_report(Cluster& cluster, Job& job, const Json& report) {
   }
   commit(cluster, job, copy, report);
   forget_mended(job.keeping, copy);
+  std::vector<DatasetId> to_read = settle_unread(cluster, job, copy.task(), report);
   std::vector<std::string> staying;
-  for (const Generation& each : record.generations)
-    if (each.place == record.place) staying.push_back(each.index);
-  return {{"staying", staying}, {"scrubs", scrubs}};
+  for (const Generation& each : record.generations) {
+    if (each.place != record.place) continue;
+    staying.push_back(each.index);
+    if (scrubs) to_read.push_back(each.save);
+  }
+  for (const CopyErrand::Item& item : copy.task().items)
+    if (scrubs && !item.is_unreadable) to_read.push_back(item.dataset);
+  return {{"staying", staying}, {"scrubs", scrubs}, {"to_read", to_read}};
 }
 
 }  // namespace millrace::leader

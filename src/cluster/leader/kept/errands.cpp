@@ -13,12 +13,26 @@ namespace {
 
 constexpr double kUsualSeconds = 3600;
 constexpr double kLongestSeconds = 30 * 86'400;
+constexpr std::size_t kMostReaders = 256;
+
+bool has_generations_in(const Cluster& cluster, const std::string& target) {
+  return std::ranges::any_of(cluster.jobs, [&](const auto& entry) {
+    return std::ranges::any_of(
+        entry.second.progress().kept.generations,
+        [&](const Generation& each) { return is_entry_of(each.place, target); });
+  });
+}
 
 std::optional<KeepTarget> target_in(const Cluster& cluster, const Json& body) {
   if (field<bool>(body, "off") == true) return std::nullopt;
   KeepTarget target = cluster.ledger.keep.value_or(KeepTarget{.every = kUsualSeconds});
   if (const auto place = field<KeptPlace>(body, "place")) {
+    if (is_in_s3(target.place.address)) target.former.push_back(target.place);
+    std::erase_if(target.former, [&](const KeptPlace& each) {
+      return each.address == place->address || !has_generations_in(cluster, each.address);
+    });
     target.place = *place;
+    target.is_marked = field<bool>(body, "tried") == true;
     target.named = cluster.steady_date();
   }
   if (target.place.address.empty()) throw BadInput("the cluster keeps no copies; name a target");
@@ -28,7 +42,6 @@ std::optional<KeepTarget> target_in(const Cluster& cluster, const Json& body) {
   return target;
 }
 
-// Whoever names a target may have mended it, so all that was learnt of it is forgotten.
 void start_afresh(Cluster& cluster) {
   while (!cluster.copying.empty()) end_copy(cluster, cluster.copying.begin()->first);
   for (auto next = cluster.fetching.begin(); next != cluster.fetching.end();)
@@ -36,27 +49,68 @@ void start_afresh(Cluster& cluster) {
   for (auto& [id, job] : cluster.jobs) job.keeping = {.fetched = job.keeping.fetched};
 }
 
+// Its errands go on with the new keys. It may have been mended, so what was damaged is in doubt.
+void renew_target(Cluster& cluster) {
+  const auto renew = [&](std::shared_ptr<const Errand>& errand) {
+    if (const auto place = way_to(cluster, errand->place.address))
+      errand = std::make_shared<const Errand>(Errand{errand->id, *place, errand->task});
+  };
+  for (auto& [id, copy] : cluster.copying) renew(copy.errand);
+  for (auto& [id, fetch] : cluster.fetching)
+    if (is_entry_of(fetch.errand->place.address, cluster.ledger.keep->place.address))
+      renew(fetch.errand);
+  for (auto& [id, job] : cluster.jobs) {
+    Keeping& keeping = job.keeping;
+    for (const Keeping::Kept& kept : std::exchange(keeping.unsound, {}))
+      keeping.unread[kept] = "it has not been checked since the target was named again";
+    keeping.damage.clear();
+    keeping.failed_fetches.clear();
+    keeping.copies = keeping.fetches = {};
+  }
+}
+
 void set_target(Cluster& cluster, const Request& request) {
   std::optional<KeepTarget>& target = cluster.ledger.keep;
-  target = target_in(cluster, request.body);
-  if (!target || request.body.contains("place")) start_afresh(cluster);
+  const auto before = std::exchange(target, target_in(cluster, request.body));
+  if (!target || !before || target->place.address != before->place.address)
+    start_afresh(cluster);
+  else if (request.body.contains("place"))
+    renew_target(cluster);
   cluster.notes.push_back(
       target ? fmt::format("jobs are kept in {} every {} s", target->place.address, target->every)
              : "jobs are no longer kept outside the cluster");
   cluster.touch(Singleton::ledger);
 }
 
+// For a save that the cluster no longer has, and so has no holders.
+Directory some_readers(const Cluster& cluster) {
+  Directory readers;
+  for (const auto& [name, worker] : cluster.workers)
+    if (worker.up() && readers.size() < kMostReaders) readers[name] = worker.info().storage;
+  return readers;
+}
+
 // Files leave a place only after their dataset is no longer kept there.
 Json take_scrub(Cluster& cluster, const Json& body) {
-  const DatasetId id = body.at("dataset");
+  const Keeping::Kept kept{body.at("place").get<std::string>(),
+                           body.at("dataset").get<DatasetId>()};
+  const auto& [place, id] = kept;
   Job* const job = find(cluster.jobs, id.job);
-  const Generation* const generation =
-      job != nullptr && !job->deleted ? generation_with(cluster, *job, id) : nullptr;
-  const bool is_kept = generation != nullptr && body.at("place") == generation->place;
-  if (is_kept && body.contains("damage"))
-    note_damage(cluster, *job, generation->place, id, body.at("damage"));
-  if (job != nullptr && body.contains("is_done")) job->keeping.scrub = Keeping::Scrub::done;
-  return {{"is_kept", is_kept}};
+  if (job == nullptr || job->deleted) return {{"is_kept", false}};
+  if (body.contains("is_done")) job->keeping.scrub = Keeping::Scrub::done;
+  const Generation* generation = nullptr;
+  for (const Generation* each : generations_with(cluster, *job, id))
+    if (each->place == place && (generation == nullptr || each->save == id)) generation = each;
+  if (generation == nullptr) return {{"is_kept", false}};
+  if (body.contains("damage")) note_damage(cluster, *job, place, id, body.at("damage"));
+  if (body.contains("unread")) note_unread(cluster, *job, kept, body.at("unread"));
+  if (body.contains("is_sound")) job->keeping.unread.erase(kept);
+  Json answer{{"is_kept", true},
+              {"way", way_to(cluster, place)},
+              {"seconds", seconds_to_read_back(cluster, *job)}};
+  if (generation->save == id)
+    answer.update({{"index", generation->index}, {"readers", some_readers(cluster)}});
+  return answer;
 }
 
 // The key of the errand that the request names, if it is one of these.

@@ -2,7 +2,9 @@
 //
 //   keep            The administrator names the target, changes its interval, or ends it.
 //   keep_unpack     See fetch_to_unpack.
-//   keep_scrub      Answers whether the `dataset` `is_kept` in the `place`, and takes any `damage`.
+//   keep_scrub      Answers whether the `dataset` `is_kept` in the `place`, and how to read it
+//   back.
+//                   Or it takes the verdict, which is `damage`, `unread` or `is_sound`.
 //   keep_open       For a FetchErrand, with the `manifest` if the errand names an index.
 //   keep_place      For its upload, as slab_place for each of the `slabs`.
 //   keep_done       For its upload, as slab_done for each of the `slabs`.
@@ -10,8 +12,10 @@
 //   keep_report     Ends an errand. A failure has `error`, with `is_damage` if the kept copy lacks
 //                   sound files, or `is_taken` if another cluster writes the job's folder. A
 //                   committed generation has `index`, `lacks_output`, `damaged`, which says why any
-//                   earlier index is useless, and `mended`, of a file that it wrote again. The
-//                   answer has the indexes that are `staying`, and whether one `scrubs` the place.
+//                   earlier index is useless, `unread`, likewise of one that could not be checked,
+//                   and `mended`, of a file that it wrote again. The answer has the indexes that
+//                   are `staying`, the datasets `to_read` back, and whether that `scrubs` the whole
+//                   place.
 //
 // Those from keep_open on name their errand as the target, and are refused once it is given up.
 #pragma once

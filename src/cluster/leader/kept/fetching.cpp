@@ -43,7 +43,7 @@ void begin_repair(Cluster& cluster, Job& job, const DatasetId& id) {
   if (generation == nullptr) return;
   const Dataset* const dataset = find_committed(cluster, id);
   const bool is_own = dataset != nullptr && (dataset->next.kept || job.progress().save == id);
-  begin_fetch(cluster, id, {generation->place, cluster.ledger.keep->place.secrets},
+  begin_fetch(cluster, id, way_to(cluster, generation->place).value(),
               {id, is_own ? "" : generation->index});
 }
 
@@ -57,14 +57,21 @@ void tend_job(Cluster& cluster, Job& job) {
   Keeping& keeping = job.keeping;
   if (!job.loss.since || job.deleted) {
     keeping.fetches = {};
+    keeping.failed_fetches.clear();
     keeping.wanted.clear();
     return let_go_of_fetched(cluster, job);
   }
   if (Dataset* const held =
           keeping.fetched ? find(cluster.datasets, keeping.fetched->upload) : nullptr)
     held->holds[kHold] = cluster.now + kHoldSeconds;
-  for (const DatasetId& id : keeping.wanted) {
-    if (cluster.now < keeping.fetches.next_at || !has_room_for_a_fetch(cluster, false)) return;
+  // Those that keep failing must not hold up the others.
+  std::multimap<Index, DatasetId> by_failures;
+  for (const DatasetId& id : keeping.wanted)
+    by_failures.emplace(failed_fetches(cluster, job, id).value_or(0), id);
+  for (const auto& [failures, id] : by_failures) {
+    if ((failures > 0 && cluster.now < keeping.fetches.next_at) ||
+        !has_room_for_a_fetch(cluster, false))
+      return;
     if (!cluster.fetching.contains(id)) begin_repair(cluster, job, id);
   }
 }
@@ -188,9 +195,11 @@ void take_fetch_report(Cluster& cluster, const DatasetId& id, const Json& report
     keeping.fetches = {};
     note_damage(cluster, job, place, id, error);
   } else if (!error.empty()) {
+    ++keeping.failed_fetches[{place, id}];
     note_failure(cluster, job, keeping.fetches, error);
   } else if (const Upload* const upload = find(cluster.uploads, fetch.upload)) {
     keeping.fetches = {};
+    keeping.failed_fetches.erase({place, id});
     if (upload->plan.id != id) {
       let_go_of_fetched(cluster, job);
       keeping.fetched = {id, upload->plan.id};

@@ -21,9 +21,17 @@ inline void note_failure(Cluster& cluster, Job& job, Keeping::Tries& tries, std:
 inline void note_damage(Cluster& cluster, Job& job, const std::string& place, const DatasetId& id,
                         const std::string& what) {
   job.keeping.unsound.emplace(place, id);
+  job.keeping.unread.erase({place, id});
   job.keeping.damage_at = cluster.now;
   job.keeping.damage = fmt::format("in {}, {}", place, what);
   tell(cluster, job, "save", "its kept copy is damaged: " + job.keeping.damage);
+}
+
+inline void note_unread(Cluster& cluster, Job& job, const Keeping::Kept& kept,
+                        const std::string& why) {
+  if (job.keeping.unread.empty())
+    tell(cluster, job, "save", "trouble with reading its kept copy back: " + why);
+  job.keeping.unread[kept] = why;
 }
 
 }  // namespace millrace::leader

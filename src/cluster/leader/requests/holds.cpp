@@ -93,7 +93,8 @@ class Holding {
     const bool releases = is_set("release");
     const bool is_open_part = part_ && !part_->has_ended(name);
     // A part that is done must learn that the others may have been given another save.
-    if (releases ? is_open_part && is_set("done") && !(is_known && part_->remembers(name, save))
+    if (releases ? is_open_part && is_set("done") &&
+                       !(is_known && part_->remembers(name, save, given_contents(save, name)))
                  : !is_known)
       throw Rejection(404, "that hold has expired, and its save has been replaced by a later one");
     const Contents contents = contents_at(save, own(name));
@@ -108,6 +109,18 @@ class Holding {
 
  private:
   bool is_set(const char* name) const { return field<bool>(request_.body, name) == true; }
+
+  // The sum of what a part was given. A client that does not repeat it may repeat the edition.
+  std::optional<std::uint64_t> given_contents(const std::optional<DatasetId>& save,
+                                              const std::string& hold) const {
+    if (const auto sum = field<std::string>(request_.body, "contents"))
+      return std::strtoull(sum->c_str(), nullptr, 16);
+    const auto edition = field<std::string>(request_.body, "edition");
+    if (!edition || !is_set("pack")) return std::nullopt;
+    Contents contents = contents_at(save, own(hold));
+    contents.edition = *edition;
+    return contents.sum();
+  }
 
   // Whatever id a user gives, it names no hold of another's.
   std::string own(const std::string& name) const {
@@ -201,6 +214,7 @@ class Holding {
       status["saved_time"] = held->durable->manifest.header.field.time;
     }
     view.update({{"hold", name},
+                 {"contents", fmt::format("{:x}", contents.sum())},
                  {"start", contents.start},
                  {"job_records", records},
                  {"all_planes", job_.durable->spec->all_planes},

@@ -43,8 +43,7 @@ TransferPart::TransferPart(Cluster& cluster, Job& job, const Request& request)
                         request.body.contains("pack") ? "pack" : "export")),
       is_repeat_(field<bool>(request.body, "repeat") == true),
       folder_(field<std::uint64_t>(request.body, "folder")),
-      finds_files_(field<bool>(request.body, "finds_files")),
-      edition_(field<std::string>(request.body, "edition")) {}
+      finds_files_(field<bool>(request.body, "finds_files")) {}
 
 SharedTransfer* TransferPart::current() const {
   std::vector<SharedTransfer>& transfers = job_.progress().transfers;
@@ -64,11 +63,11 @@ bool TransferPart::has_ended(const std::string& hold) const {
   return current() != nullptr && has_mark(current()->ended, mark_of_hold(hold));
 }
 
-bool TransferPart::remembers(const std::string& hold, const std::optional<DatasetId>& save) const {
+bool TransferPart::remembers(const std::string& hold, const std::optional<DatasetId>& save,
+                             std::optional<std::uint64_t> contents) const {
   const SharedTransfer* const transfer = current();
-  const bool has_the_case = !edition_ || *edition_ == edition_of(*job_.durable->spec);
   return transfer != nullptr &&
-         ((transfer->save == save && has_the_case) ||
+         ((transfer->save == save && (!contents || transfer->contents == contents)) ||
           std::ranges::count(transfer->at_work, hold, &PartAtWork::hold) > 0);
 }
 

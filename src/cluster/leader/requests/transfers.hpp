@@ -20,8 +20,9 @@ class TransferPart {
   const SharedTransfer* to_join() const;
   // Whether that hold has been released, so that a request about it can only be a late try.
   bool has_ended(const std::string& hold) const;
-  // Whether the other parts are still kept to that hold's save, or would be once it is done.
-  bool remembers(const std::string& hold, const std::optional<DatasetId>& save) const;
+  // Whether the other parts are still kept to that hold's contents, or would be once it is done.
+  bool remembers(const std::string& hold, const std::optional<DatasetId>& save,
+                 std::optional<std::uint64_t> contents) const;
   // Throws Refused if another part of that one is done or at work. It is for when its contents can
   // no longer be had.
   void refuse_if_late(const SharedTransfer& transfer) const;
@@ -53,8 +54,7 @@ class TransferPart {
   std::string name_;
   bool is_repeat_;  // its client's last try failed, which this leader may not have seen
   std::optional<std::uint64_t> folder_;
-  std::optional<bool> finds_files_;     // in the folder that it is to be written to
-  std::optional<std::string> edition_;  // of the case that a pack's part was given
+  std::optional<bool> finds_files_;  // in the folder that it is to be written to
 };
 
 // Marks those that no client has asked about for as long as a hold lasts, and forgets such parts.

@@ -199,13 +199,23 @@ void close(Cluster& cluster, Job& job) {
   cluster.touch(job.id);
 }
 
+// Returns whether it is whole, and so stays.
+bool abandon(Cluster& cluster, Job& job) {
+  if (is_being_unpacked(job)) {
+    job.deleted = true;
+    cluster.touch(job.id);
+  }
+  return !job.deleted && !job.spec().is_placeholder();
+}
+
 Json carry_out(Cluster& cluster, const Request& request) {
   const std::string& stage = request.target;
   if (stage == "begin") return begin(cluster, request);
   const JobId id = request.body.at("job");
   Job* const job = find(cluster.jobs, id);
-  if (job == nullptr || job->deleted || job->spec().user != request.user ||
-      (job->spec().is_placeholder() && !is_being_unpacked(*job)))
+  const bool is_own = job != nullptr && job->spec().user == request.user;
+  if (stage == "abandon") return {{"is_whole", is_own && abandon(cluster, *job)}};
+  if (!is_own || job->deleted || (job->spec().is_placeholder() && !is_being_unpacked(*job)))
     fail<BadInput>("job {} has been cancelled or deleted, or is not yours", id);
 
   // Another part's client may have finished it.

@@ -6,6 +6,7 @@
 //   rows      adds to its log.
 //   finish    makes it the job that was packed, once everything is there. Else it lists the parts
 //             that are missing. What has arrived is durable by then.
+//   abandon   deletes it, unless it `is_whole`: another try may have finished it.
 //   close     lets the pack make another job. Only a client that sent all of it can know that no
 //             other is still to come, and it asks once its user has the job's id.
 #pragma once

@@ -13,8 +13,11 @@ namespace millrace::leader {
 
 struct KeepTarget {
   KeptPlace place;
-  double every = 0;  // seconds between the beginnings of a running job's copies
-  double named = 0;  // the steady date when the administrator last named it
+  double every = 0;        // seconds between the beginnings of a running job's copies
+  double named = 0;        // the steady date when the administrator last named it
+  bool is_marked = false;  // a folder that has been given its mark, and takes no copy without it
+  std::vector<KeptPlace>
+      former;  // earlier targets in S3 that still had generations, for their keys
 };
 
 // One committed copy of a job.
@@ -37,7 +40,8 @@ struct KeptRecord {
   std::string place;               // where its next generation goes; empty until that is chosen
   Index begun = 0;                 // the number of the latest generation that was begun
   std::optional<Step> begun_step;  // of that one, until it commits
-  std::vector<Index> authors;      // the leaders that have begun one since the last commit
+  // The leaders that have begun one since the last commit, each with the number of its last.
+  std::vector<std::pair<Index, Index>> beginners;
   std::vector<Generation> generations;  // the oldest first
   bool owes_scrub = false;  // until its place has been read back, and any damage has been mended
   bool operator==(const KeptRecord&) const = default;
@@ -57,14 +61,19 @@ struct Keeping {
     DatasetId upload;
   };
 
+  using Kept = std::pair<std::string, DatasetId>;  // a dataset in a place
+
   enum class Scrub { none, begun, done };
 
   Scrub scrub = Scrub::none;  // of the one that KeptRecord owes
   Tries copies;
   Tries fetches;
-  bool hurries = false;                                 // its last copy was given up for room
-  std::set<std::pair<std::string, DatasetId>> unsound;  // by place: found damaged, or not there
-  std::string damage;                                   // the last that was found
+  bool hurries = false;                // its last copy was given up for room
+  bool owes_look = false;              // the records may be older than what its place has
+  std::map<Kept, std::string> unread;  // why each could not be read back
+  std::map<Kept, Index> failed_fetches;
+  std::set<Kept> unsound;  // found damaged, or not there
+  std::string damage;      // the last that was found
   double damage_at = 0;
   std::vector<DatasetId> wanted;  // to fetch, the most urgent first
   std::optional<Fetched> fetched;
@@ -90,7 +99,9 @@ struct CopyErrand {
   std::vector<Item> items;  // the save first
   KeptRecord record;        // with this generation begun
   Index author = 0;
-  std::set<DatasetId> unsound;  // to be written again, though their files are there
+  bool needs_mark = false;      // as KeepTarget::is_marked
+  std::vector<DatasetId> lost;  // whose manifests only the place may still have
+  std::set<DatasetId> unsound;  // whose files are read, and written again unless they are sound
   double seconds = 0;           // as in Delivery
 };
 
