@@ -5,10 +5,10 @@
 set -eu
 shopt -s nullglob
 
-refuse() {
-  echo "millrace-slurm: $*" >&2
-  exit 2
-}
+# The log may be on a full disk.
+say() { echo "millrace-slurm: $*" >&2 || true; }
+
+refuse() { say "$@" && exit 2; }
 
 count_of() { echo $#; }
 
@@ -29,7 +29,15 @@ end_processes() {
   done
 }
 
-name_if_there() { [ ! -e "$1" ] || echo "$1"; }
+# Prints yes or no, or fails. `test -e` would say no whenever a disk gave an error.
+is_there() {
+  local said
+  if said=$(LC_ALL=C stat -- "$1" 2>&1); then
+    echo yes
+  else
+    [[ $said == *": No such file or directory" ]] && echo no
+  fi
+}
 
 # take_parts ROUND COUNT WORDS... runs `millrace WORDS --part K/COUNT`, first for this node's own
 # part and then for those that follow it, until it comes to one that another has taken. So the parts
@@ -44,7 +52,7 @@ take_parts() {
     if (set -C && : > "$round/$part.taken") 2> /dev/null; then
       has_taken=1 outcome="done"
       remarks=$(millrace "${@:3}" --part "$part/$count" 2>&1 > "$round/$part.said") || outcome=failed
-      [[ -z $remarks || $remarks == *"waits for the pack's other parts"* ]] || echo "$remarks" >&2
+      [[ -z $remarks || $remarks == *"waits for the pack's other parts"* ]] || say "$remarks"
       : > "$round/$part.$outcome"
     elif ((has_taken)); then
       break
@@ -106,13 +114,58 @@ left=$out/saves-on-nodes
 on_nodes=(env MILLRACE_SLURM_NODE=1 srun --overlap --whole --cpu-bind=none --no-kill
   --kill-on-bad-exit=0 --wait=0 --export=ALL)
 
-# Slurm refuses a step on more nodes than the job has left.
-on_living_nodes() {
+count_living_nodes() {
   local count
   count=$(squeue --noheader --jobs="$task" --format=%D) && [[ $count =~ ^[0-9]+$ ]] ||
     count=$SLURM_JOB_NUM_NODES
+  echo "$count"
+}
+
+# Slurm refuses a step on more nodes than the job has left.
+on_living_nodes() {
+  local count
+  count=$(count_living_nodes)
   "${on_nodes[@]}" --nodes="$count" --ntasks="$count" "$@" || true
 }
+
+# For a path in FOLDER. It ends the script if the file system gives no answer.
+exists() {
+  local answer
+  answer=$(is_there "$1") || { say "cannot tell whether $1 exists" && exit 1; }
+  [ "$answer" = yes ]
+}
+
+# If a note in FOLDER names this path as its folder, then FOLDER is a copy.
+is_another_folder() { [ -e "$1" ] && [ ! "$1" -ef "$out" ]; }
+
+# number_in_status [OBJECT] MEMBER prints that number of the job's status, or fails. The depth of a
+# line tells the member from those of the same name elsewhere.
+number_in_status() {
+  local status lines="" indent="  "
+  (($# == 1)) || lines="/^  \"$1\": {\$/,/^  }/" indent="    "
+  status=$(millrace status "$job" --json) &&
+    sed -n "${lines}s/^$indent\"${*: -1}\": \(-\?[0-9]\+\),\?\$/\1/p" <<< "$status" | grep .
+}
+
+# Prints yes or no, or fails.
+is_save_lost() {
+  local losses
+  losses=$(number_in_status protection workers) || return
+  if ((losses < 0)); then echo yes; else echo no; fi
+}
+
+# await COMMAND... gives nodes ten minutes to start, and fails if it has not succeeded by then.
+await() {
+  local patience=$((SECONDS + 600))
+  until "$@" > /dev/null 2>&1; do
+    ((SECONDS < patience)) && ! is_slurm_ending_it || return 1
+    sleep 1
+  done
+}
+
+has_workers() { (($(millrace nodes --json | grep -cE '^    "state": "(idle|busy|drain.*)"') >= $1)); }
+
+has_had() { read -rt 0 -u "$1"; }
 
 is_alive() { kill -0 "$1" 2> /dev/null; }
 
@@ -123,21 +176,33 @@ has_lost_its_script() {
   [ -n "$nodes" ] && hosts=$(scontrol show hostnames "$nodes") && ! grep -qxF -- "$first" <<< "$hosts"
 }
 
+# Prints nothing for a job that has no processes left and will not run again.
+living_state_of() {
+  local jobs ended='BOOT_FAIL|CANCELLED|COMPLETED|DEADLINE|FAILED|NODE_FAIL|OUT_OF_MEMORY|PREEMPTED|TIMEOUT'
+  jobs=$(squeue --noheader --all --array --states=all --format='%i %T') &&
+    sed -En "/ ($ended)\$/d; s/^$1 //p" <<< "$jobs"
+}
+
 # Two jobs in one folder would replace each other's packs. Each marks it before it looks for the
 # other's mark, so at most one goes on. Shared file systems often have no locks.
 claim_folder() {
-  local mark other living
-  touch "$out/.used-by-$task"
+  local mark other state patience=$((SECONDS + 600))
+  echo "$out" > "$out/.used-by-$task"
   for mark in "$out"/.used-by-*; do
     other=${mark##*/.used-by-}
     [ "$other" != "$task" ] || continue
-    living=$(squeue --noheader --array --states=PENDING,CONFIGURING,RUNNING,SUSPENDED --format=%i)
-    if grep -qxF -- "$other" <<< "$living"; then
+    state=
+    is_another_folder "$(cat "$mark" 2> /dev/null)" || state=$(living_state_of "$other")
+    while [ "$state" = COMPLETING ] && ((SECONDS < patience)); do  # it is writing its last pack
+      sleep 2
+      state=$(living_state_of "$other")
+    done
+    if [ -n "$state" ]; then
       if ! has_lost_its_script "$other"; then
         rm "$out/.used-by-$task"
         refuse "Slurm's job $other is using $out; give each job, and each task of an array, its own folder"
       fi
-      echo "Slurm's job $other has lost its first node and does nothing; end it with scancel" >&2
+      say "Slurm's job $other has lost its first node and does nothing; end it with scancel"
     fi
     rm -f "$mark"
   done
@@ -146,8 +211,7 @@ claim_folder() {
 # A pack is written under pack.partial, and is whole under any other name. So the folder needs no
 # links or dates, and may be copied in any way, wherever this script was killed.
 settle_pack() {
-  [ ! -e "$out/pack.whole" ] ||
-    { rm -rf "$out/pack" && mv -T "$out/pack.whole" "$out/pack"; }
+  ! exists "$out/pack.whole" || { rm -rf "$out/pack" && mv -T "$out/pack.whole" "$out/pack"; }
 }
 
 # by_parts ROUND COUNT WORDS... succeeds if every part has. This node takes any that are left over,
@@ -177,21 +241,33 @@ is_whole_pack() {
     (($(count_of "$1"/part-*."${files[0]##*-of-"$2".}") == $2))
 }
 
-pack_name() { (cd "$out" && echo pack/*.data | cksum); }
-
-note_saves() {
-  printf '%s\n' "$out" "$(pack_name)" "${MILLRACE_CLUSTER##*/}" "$data" "$job" "${heads[*]}" \
-    "$nodelist" > "$left.new" && sync "$left.new" && mv -T "$left.new" "$left"
+# Of the pack in that folder, as if it were FOLDER/pack.
+pack_name() {
+  local files=("$1"/*.data)
+  echo "${files[@]/#"$1"/pack}" | cksum
 }
 
-adopt_pack() { settle_pack && mv -T "$1" "$out/pack.whole" && sync "$out" && settle_pack && note_saves; }
+# note_saves [NEXT_PACK]: the saves on the nodes follow from FOLDER/pack, or from the one that is
+# about to replace it.
+note_saves() {
+  has_unpacked_save=1
+  printf '%s\n' "$out" "$(pack_name "$out/pack")${1:+,$(pack_name "$1")}" "${MILLRACE_CLUSTER##*/}" \
+    "$data" "$job" "${heads[*]}" "$nodelist" > "$left.new" && sync "$left.new" && mv -T "$left.new" "$left"
+}
+
+forget_saves() { rm -f "$left" && has_unpacked_save=0; }
+
+adopt_pack() {
+  settle_pack && note_saves "$1" && mv -T "$1" "$out/pack.whole" && sync "$out" && settle_pack &&
+    note_saves
+}
 
 # The nodes may have finished one while the script was waiting for a hung node, or was already dead.
 adopt_finished_pack() {
   local first
   for first in "$out"/pack.partial/last*/part-1-of-*.index; do
     [[ $first =~ ([0-9]+)\.index$ ]]
-    ! is_whole_pack "${first%/*}" "${BASH_REMATCH[1]}" || adopt_pack "${first%/*}"
+    ! is_whole_pack "${first%/*}" "${BASH_REMATCH[1]}" || adopt_pack "${first%/*}" || return
   done
 }
 
@@ -210,30 +286,24 @@ write_pack() {
 # fewer, and one that has failed cannot hand its older save to the last.
 write_routine_pack() { rm -rf "$rounds/routine" && write_pack routine $((parts - 1)); }
 
-saved_step() { millrace status "$job" --json | grep '"saved_step"' | grep -o '[0-9]\+'; }
-
-is_save_readable() {
-  local status
-  status=$(millrace status "$job" --json) && [[ $status != *'"workers": -1'* ]]
-}
-
 # After a failure, as on a full file system, it tries again for as long as the steps since the last
 # pack have taken.
 write_last_pack() {
   local round=last tries=0
   gives_up_at=$((2 * SECONDS - packed_at))
-  until write_pack "$round" "$parts" && [ "$(saved_step || echo "$packed_step")" = "$packed_step" ]; do
-    is_save_readable && ((++tries < 3 || SECONDS < gives_up_at)) || return 1
+  until write_pack "$round" "$parts" && [ "$(number_in_status saved_step)" = "$packed_step" ]; do
+    number_in_status saved_step > /dev/null && [ "$(is_save_lost)" != yes ] &&
+      ((++tries < 3 || SECONDS < gives_up_at)) || return 1
     sleep $((tries < 30 ? tries : 30))
     round=last-$tries
   done
-  rm "$left"
+  forget_saves
 }
 
 # Begins anew only in a folder that has no trace of a pack.
 find_pack() {
   pack=$out/pack
-  [ ! -e "$pack" ] || return 0
+  ! exists "$pack/" || return 0
   # The script that the manual once printed named them so, and linked `pack` to the good one. But so
   # may a user name a copy, and they are only read.
   local earlier=("$out"/pack-[0-9]*.[0-9]*)
@@ -272,7 +342,7 @@ start_nodes() {
 }
 
 start_cluster() {
-  local i patience=$((SECONDS + 600))
+  local i
   mapfile -t heads < <(scontrol show hostnames | head -n 3)
   for i in "$out"/cluster-*; do
     [[ ! $i =~ /cluster-[0-9_]+\.[0-9]+$ || ! -e $i/cluster.json ]] || rm -rf "$i"
@@ -283,76 +353,102 @@ start_cluster() {
   (trap - TERM && exec "${on_nodes[@]}" "$self" await_notice "$data" \
     "$rounds/last" "$parts" "$out/pack.partial/last") &
   notice_step=$!
-  until [ "$(millrace nodes --json 2> /dev/null | grep -c '"idle"')" -ge "$workers" ]; do
-    ((SECONDS < patience)) || { echo "too few workers have started" >&2 && exit 1; }
-    sleep 1
-  done
+  await has_workers "$workers" || { say "too few workers have started" && exit 1; }
 }
 
 stop_cluster() {
   trap - EXIT
   on_living_nodes "$self" end_processes "$data"
   { jobs -p | xargs -r kill -KILL || true; wait || true; } 2> /dev/null
-  if [ -e "$left" ]; then
-    echo "millrace-slurm: no pack has the last save, so it is left in $data on $nodelist." \
-      "An allocation of those nodes goes on from it, unless you remove $left" >&2
+  if ((has_unpacked_save)); then
+    say "no pack has the last save, so it is left in $data on $nodelist." \
+      "An allocation of those nodes goes on from it, unless you remove $left"
   else
     on_living_nodes rm -rf "$data"
     rm -rf "$out/pack.partial"
   fi
 }
 
-# Starts the last allocation's cluster again from its folders, if a quorum of them is here.
+# Ends the script when it cannot tell what has become of the saves, which therefore stay.
+leave_saves() {
+  say "$@"
+  stop_cluster
+  has_had "$end_notice" || exit 1
+  requeue
+}
+
+# Starts the last allocation's cluster again from its folders. It fails only if a quorum of them is
+# known not to be here.
 restart_cluster() {
-  local i here found=() patience=$((SECONDS + 600))
-  here=$(scontrol show hostnames)
+  local i here answer found=() silent=0
+  here=$(scontrol show hostnames) || leave_saves "Slurm does not name this allocation's nodes"
   for i in 0 1 2; do
     grep -qxF -- "${heads[i]}" <<< "$here" || continue
-    [ -z "$("${on_nodes[@]}" --nodes=1 --ntasks=1 --nodelist="${heads[i]}" \
-      "$self" name_if_there "$data/coordinator")" ] || found+=("$i")
+    answer=$("${on_nodes[@]}" --nodes=1 --ntasks=1 --nodelist="${heads[i]}" \
+      "$self" is_there "$data/coordinator") || answer=
+    case ${answer##*[!a-z]} in  # a site may label the line, or print others before it
+      yes) found+=("$i") ;;
+      no) ;;
+      *) ((++silent)) ;;
+    esac
   done
-  ((${#found[@]} >= 2)) && [ -e "$MILLRACE_CLUSTER/cluster.json" ] || return 1
+  ((${#found[@]} + silent >= 2)) && exists "$MILLRACE_CLUSTER/cluster.json" || return 1
+  ((${#found[@]} >= 2)) || leave_saves "some of the nodes ${heads[*]} give no answer"
   on_living_nodes "$self" end_processes "$data"
   start_nodes "${found[@]}"
-  until millrace status "$job" > /dev/null 2>&1; do
-    ((SECONDS < patience)) || return 1
+  await millrace status "$job" || leave_saves "the last allocation's cluster gives no answer"
+}
+
+# It fails only if the save is lost although every node's worker is up.
+pack_restarted_job() {
+  millrace pause "$job" > /dev/null 2>&1 || true
+  ! write_last_pack || return 0
+  await has_workers "$(count_living_nodes)" || leave_saves "some nodes' workers have not started"
+  rm -rf "$rounds"
+  packed_at=$SECONDS
+  millrace pause "$job" > /dev/null 2>&1 || true
+  ! write_last_pack || return 0
+  for _ in {1..5}; do  # the leader takes a moment to count a new worker's copies
+    if [ "$(is_save_lost)" != yes ] || ! has_workers "$(count_living_nodes)" || is_slurm_ending_it; then
+      leave_saves "the save could not be packed"
+    fi
     sleep 1
   done
+  return 1
 }
 
 # Packs the save that the last allocation has left on the nodes, because its own pack failed or it
-# was killed. It ends the script if that save can be read but not packed.
+# was killed. It ends the script unless that save is packed, or is known not to be on these nodes.
 pack_what_was_left() {
   local folder packed cluster data job heads nodelist
   { read -r folder; read -r packed; read -r cluster; read -r data; read -r job; read -ra heads
     read -r nodelist; } < "$left" || refuse "$left is damaged; remove it to go on from the last pack"
-  if [ -e "$folder" ] && [ ! "$folder" -ef "$out" ]; then
-    rm "$left"  # this folder is a copy, and the saves are the original's
+  if is_another_folder "$folder"; then
+    forget_saves  # they are the original's
     return
   fi
+  has_unpacked_save=1
   local -x MILLRACE_CLUSTER=$out/$cluster
   local rounds=$out/$cluster/rounds packed_at=$SECONDS notice_step=
   local outcome="the save that was left on $nodelist cannot be read from these nodes"
-  if [ "$packed" != "$(pack_name)" ]; then
+  ! exists "$out/pack/" || ls "$out/pack/" > /dev/null
+  if [[ ,$packed, != *",$(pack_name "$out/pack"),"* ]]; then
     outcome="the pack has been changed since a save was left on $nodelist"
-  elif adopt_finished_pack && restart_cluster; then
-    millrace pause "$job" > /dev/null 2>&1 || true
-    if write_last_pack; then
+  else
+    adopt_finished_pack || leave_saves "cannot write in $out"
+    if restart_cluster && pack_restarted_job; then
       outcome="step $packed_step, which was left on the nodes, is now packed"
-    elif is_save_readable; then
-      stop_cluster
-      exit 1
     fi
   fi
-  echo "millrace-slurm: $outcome, so the job goes on from its last pack" >&2
-  rm -f "$left"
+  say "$outcome, so the job goes on from its last pack"
+  forget_saves
   stop_cluster
 }
 
 # If so, no machine is to blame for a lack of progress, and the next allocation would get no further.
 are_all_nodes_up() {
   local nodes
-  nodes=$(millrace nodes --json) && [[ $nodes != *'"down"'* ]]
+  nodes=$(millrace nodes --json) && [[ $nodes != *'"state": "down"'* ]]
 }
 
 # It has been cancelled or has run out of time, or Slurm is requeueing it.
@@ -362,13 +458,18 @@ is_slurm_ending_it() {
     [[ $state =~ COMPLETING|CANCELLED|TIMEOUT|PREEMPTED|PENDING ]]
 }
 
+requeue() {
+  is_slurm_ending_it || scontrol requeue "$task"
+  exit 124
+}
+
 # Sets `status`: up to 3 if the job has ended, and otherwise 124.
 follow_job() {
   local watcher timer=
   millrace watch "$job" > /dev/null &
   watcher=$!
-  while is_alive "$watcher" && is_alive "$notice_step" && [ -z "$notice" ] &&
-    ! have_nodes_had_notice; do
+  while is_alive "$watcher" && is_alive "$notice_step" && ! has_had "$time_notice" &&
+    ! has_had "$end_notice" && ! have_nodes_had_notice; do
     if ! is_alive "$timer"; then
       [ -z "$timer" ] || write_routine_pack || true
       sleep "$pack_every" &
@@ -380,30 +481,66 @@ follow_job() {
   is_alive "$watcher" || { wait "$watcher" && status=0 || status=$?; }
 }
 
+# `export` refuses the folder of another allocation, whose job counts as another. A user may have
+# changed or added to those files, so they are kept. The folders that `archive` makes may be in use.
+set_results_aside() (
+  shopt -s dotglob
+  local path number=1
+  while exists "$out/earlier-results/$number"; do ((++number)); done
+  for path in "$out"/results/*; do
+    [[ ! ${path##*/} =~ ^job-[0-9]+-[0-9] ]] || continue
+    mkdir -p "$out/earlier-results/$number"
+    mv -t "$out/earlier-results/$number" -- "$path"
+  done
+)
+
+# If the time limit draws near, the next allocation has all its time for the export. That would not
+# help one which has taken no step itself.
+export_all() {
+  local exporter end
+  millrace export "$job" --out "$out/results" &
+  exporter=$!
+  if ((status == 0)) && [ "$packed_step" != "$began_at" ]; then
+    while is_alive "$exporter" && ! has_had "$time_notice"; do sleep 0.2; done
+    end=$(SLURM_TIME_FORMAT=%s squeue --noheader --jobs="$task" --format=%e) && [[ $end =~ ^[0-9]+$ ]] || end=0
+    while is_alive "$exporter" && (($(date +%s) < end - 30)); do sleep 0.2; done
+    if kill -KILL "$exporter" 2> /dev/null; then
+      status=124
+      return
+    fi
+  fi
+  wait "$exporter"
+}
+
 run_allocation() {
+  has_unpacked_save=0
   claim_folder
   settle_pack
-  [ ! -e "$left" ] || pack_what_was_left
+  ! exists "$left" || pack_what_was_left
   find_pack
   has_packed=0 nodelist=${SLURM_JOB_NODELIST:-its nodes}
   start_cluster
-  if [ -e "$pack" ]; then unpack; else job=$(millrace submit "$case" --workers "$workers"); fi
-  ((${#extension[@]} == 0)) || millrace extend "$job" "${extension[@]}"
+  if exists "$pack"; then unpack; else job=$(millrace submit "$case" --workers "$workers"); fi
+  # Only once for each `sbatch`, since `extend` makes a job go on that has converged.
+  ((${SLURM_RESTART_COUNT:-0} > 0)) || rm -f "$out/.extended"
+  ((${#extension[@]} == 0)) || grep -qsxF -- "$task ${extension[*]}" "$out/.extended" ||
+    millrace extend "$job" "${extension[@]}" > /dev/null
   note_saves
   echo "$job" > "$MILLRACE_CLUSTER/job"
   packed_at=$SECONDS
-  began_at=$(saved_step)
+  began_at=$(number_in_status saved_step) || began_at=unknown
   follow_job
 
   ((status <= 3)) || millrace pause "$job" || true
   if write_last_pack; then
-    rm -rf "$out/results"
+    echo "$task ${extension[*]}" > "$out/.extended" || true
     if ((status <= 3)); then
-      millrace export "$job" --out "$out/results"
+      set_results_aside
+      export_all
     else
-      millrace export "$job" --out "$out/results" --no-fields || true
-      if [ "$notice" = USR1 ] && [ "$(saved_step)" = "$began_at" ] && are_all_nodes_up; then
-        echo "the allocation is too short" >&2
+      { set_results_aside && millrace export "$job" --out "$out/results" --no-fields; } || true
+      if has_had "$time_notice" && [ "$packed_step" = "$began_at" ] && are_all_nodes_up; then
+        say "the allocation is too short"
         status=1
       fi
     fi
@@ -411,16 +548,17 @@ run_allocation() {
     status=1
   fi
   stop_cluster
-  ((status <= 3)) || is_slurm_ending_it || scontrol requeue "$task"
+  ((status <= 3)) || requeue
   exit "$status"
 }
 
 # SIGTERM may come to every process at once. Those of the subshell ignore it, and this one passes
-# either notice on.
-notice=
-(trap '' TERM && trap 'notice=USR1' USR1 && trap 'notice=TERM' USR2 && run_allocation) &
+# each notice on through a pipe. A trap in the subshell would end it now and then, because bash 5.2
+# cannot parse one that falls due within a command substitution.
+exec {time_notice}<> <(:) {end_notice}<> <(:)
+trap 'has_had "$time_notice" || echo >&"$time_notice"' USR1
+trap 'has_had "$end_notice" || echo >&"$end_notice"' TERM
+(trap '' TERM USR1 && run_allocation) &
 allocation=$!
-trap 'kill -USR1 $allocation || true' USR1
-trap 'kill -USR2 $allocation || true' TERM
 while is_alive "$allocation"; do wait "$allocation" || true; done
 wait "$allocation"

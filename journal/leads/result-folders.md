@@ -11,7 +11,7 @@
 | `archive` exits 1 beside a holder that is briefly down | Not reproduced. With its only worker dead for 25 s it waited, said why, and ended whole |
 | `export` hangs with 16 open files | Not reproduced with limits of 16 to 64. With 10 it exits 1 and names the cause |
 | An export before the first save has no scalar columns | No bug. It has no rows either, and the next export writes the file anew |
-| The Slurm script repeats `extend`, which removes an `until_converged` that was just met | True by reading, if the job converges in the seconds between the signal and its pause. It then runs to the end that the user gave, which costs time and no number |
+| The Slurm script repeats `extend`, which removes an `until_converged` that was just met | Fixed with [slurm-does-not-requeue-if-time-ends-during-the-export](../bugs/slurm-does-not-requeue-if-time-ends-during-the-export.md) |
 | An export that lists no snapshots still locks `snapshots/` | Meant. The folder's archived snapshots may be of a flow that was given up |
 | After a rollback, abandoned records stay in a folder if an archive has freed the true ones | Reproduced and fixed: [lost-flow-stays-if-an-archive-took-the-true-records](../bugs/lost-flow-stays-if-an-archive-took-the-true-records.md) |
 | Saves stay in `$TMPDIR` after `scancel`, or once Slurm has dropped a node | Seen under Slurm 22.05, and not changed. They only take room, on disks that a site clears after a job |

@@ -7,18 +7,24 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
+import process_groups
 from cluster import BINARY, PATIENCE, ROOT, Cluster, free_ports, read_rows, read_summary
 from cluster import family_of, wait_until
 
 STAND_INS = {
     # A node is a folder under TMPDIR. Its name is an address, which tells the coordinators apart.
-    # Once there is a file named `ending`, Slurm is ending the job.
+    # Once there is a file named `ending`, Slurm is ending the job, as it does at LAST_STEP.
     "srun": """
 [[ ! -e $STATE/ending ]] || exit 1
+echo >> "$STATE/steps-$SLURM_RESTART_COUNT"
+if (($(wc -l < "$STATE/steps-$SLURM_RESTART_COUNT") >= ${LAST_STEP:-1000000})); then
+  touch "$STATE/ending" && exit 1
+fi
 nodes=$NODES
 while [[ $1 == --* ]]; do
   [[ $1 != --nodelist=* ]] || nodes=${1#*=}
@@ -38,15 +44,21 @@ wait""",
     "scontrol": """
 if [[ $1 == show ]]; then printf '%s\\n' $NODES; else echo "$*" >> "$STATE/requests"; fi""",
     "squeue": """
-[[ $* != *%T* || ! -e $STATE/ending ]] || exec echo COMPLETING
-if [[ $* == *%B* ]]; then echo "${ITS_FIRST:-${NODES%% *}} all"; else printf '%s\\n' $LIVING; fi""",
+case $* in
+  *%i*) printf '%s RUNNING\\n' $LIVING; cat "$STATE/others"; echo >> "$STATE/looks" ;;
+  *%T*) [[ ! -e $STATE/ending ]] || echo COMPLETING ;;
+  *%B*) echo "${ITS_FIRST:-${NODES%% *}} all" ;;
+esac""",
 }
 # It notes which task moves each part, and cannot pack part 2 while there is a file named `full`.
-# It does not begin to unpack while there is one named `slow`.
+# It does not begin to unpack or export while there is one named `slow`. While there is one named
+# `late`, only the first node's worker starts.
 MILLRACE = f"""#!/bin/bash
 [[ $* != *--part* ]] || echo "$1 ${{*: -1}} $SLURM_PROCID" >> "$STATE/parts"
 [[ $1 != pack || ${{*: -1}} != 2/* || ! -e $STATE/full ]] || exit 1
-while [[ $1 == unpack && -e $STATE/slow ]]; do sleep 0.1; done
+echo "$1" >> "$STATE/commands"
+while [[ $1 =~ unpack|export && -e $STATE/slow ]]; do sleep 0.1; done
+while [[ $1 == worker && $SLURM_PROCID != 0 && -e $STATE/late ]]; do sleep 0.1; done
 exec "{BINARY}" "$@"
 """
 ENDLESS = {"time": {"steps": 10**8}, "checkpoint": {"every_steps": 10**7}}
@@ -69,6 +81,7 @@ def allocation(tmp_path):
     (programs / "millrace").write_text(MILLRACE)
     (programs / "millrace").chmod(0o755)
     (programs / "millrace-slurm").symlink_to(ROOT / "tools" / "slurm.sh")
+    (tmp_path / "others").touch()
     (tmp_path / "script.sh").write_text(batch_script())
     first, started = free_ports(12), []
 
@@ -149,6 +162,15 @@ def test_sigterm_gives_a_pack_of_every_step_by_parts(allocation, case, tmp_path,
     assert len(moved) == 3 and "1" not in moved.values()
 
 
+def test_a_notice_at_any_moment_ends_nothing(allocation, case, tmp_path):
+    script = allocation(case(**ENDLESS), tmp_path / "out")
+    stepping_cluster(tmp_path / "out")
+    while script.poll() is None:
+        script.terminate()
+        time.sleep(0.0002)
+    assert script.returncode == 124 and packs_in(tmp_path / "out") == ["pack"]
+
+
 def test_a_notice_to_the_steps_while_it_unpacks_is_heeded(allocation, case, tmp_path):
     out = tmp_path / "out"
     assert status_of(allocation(case(), out)) == 0
@@ -218,6 +240,101 @@ def test_a_killed_allocations_save_is_used_although_a_node_is_wiped(allocation, 
     step, out = leave_a_save(allocation, case, tmp_path, "it is killed"), tmp_path / "out"
     shutil.rmtree(min((tmp_path / "scratch").iterdir()))
     assert end_with_a_notice(allocation(case(), out), out, "cluster-7.1") >= step
+
+
+def test_saves_outlast_an_allocation_that_slurm_ends_at_any_of_its_steps(
+        allocation, case, tmp_path):
+    step, out = leave_a_save(allocation, case, tmp_path, "it is killed"), tmp_path / "out"
+    last_step = 0
+    while not (out / "pack").exists():
+        assert (out / "saves-on-nodes").exists()
+        last_step += 1
+        script = allocation(case(), out, LAST_STEP=str(last_step))
+        assert status_of(script) != 0
+        process_groups.kill([script.pid])
+        (tmp_path / "ending").unlink()
+    assert last_step > 4
+    assert end_with_a_notice(allocation(case(), out), out, f"cluster-7.{last_step + 1}") >= step
+
+
+def test_saves_are_not_judged_before_their_workers_have_started(allocation, case, tmp_path):
+    step, out = leave_a_save(allocation, case, tmp_path, "it is killed"), tmp_path / "out"
+    for folder in list(min((tmp_path / "scratch").iterdir()).glob("*/worker/storage/save-*")):
+        shutil.rmtree(folder)
+    (tmp_path / "late").touch()
+    (tmp_path / "commands").write_text("")
+    script = allocation(case(**ENDLESS), out)
+    wait_until(lambda: "nodes" in (tmp_path / "commands").read_text().partition("pack")[2])
+    (tmp_path / "late").unlink()
+    assert end_with_a_notice(script, out, "cluster-7.1") >= step
+
+
+def test_a_job_waits_for_one_that_is_still_packing_after_scancel(allocation, case, tmp_path):
+    out = tmp_path / "out"
+    (out / "pack.partial").mkdir(parents=True)
+    (out / ".used-by-5").write_text(f"{out}\n")
+    (tmp_path / "others").write_text("5 COMPLETING\n")
+    script = allocation(case(), out)
+    wait_until(lambda: script.poll() is not None or len((tmp_path / "looks").read_text()) > 1)
+    assert (out / "pack.partial").exists() and not list(out.glob("cluster-*"))
+    (tmp_path / "others").write_text("5 CANCELLED\n")
+    assert status_of(script) == 0
+
+
+def test_a_copy_is_not_in_use_by_the_originals_job(allocation, case, tmp_path):
+    assert status_of(allocation(case(), tmp_path / "out")) == 0
+    shutil.copytree(tmp_path / "out", tmp_path / "copy")
+    assert status_of(allocation(case(), tmp_path / "out", SLURM_JOB_ID="8", LIVING="7")) == 2
+    assert status_of(allocation(case(), tmp_path / "copy", SLURM_JOB_ID="8", LIVING="7")) == 0
+
+
+def test_nothing_in_the_results_is_deleted(allocation, case, tmp_path):
+    out = tmp_path / "out"
+    assert status_of(allocation(case(), out)) == 0
+    (archived := out / "results" / "job-1-1799483786").mkdir()
+    for folder in archived, out / "results":
+        (folder / "mine.txt").write_text("mine")
+    assert status_of(allocation(case(), out, "2h", "--steps", "50")) == 0
+    assert read_summary(out / "results")["steps"] == 50
+    assert read_summary(out / "earlier-results" / "1")["steps"] == 40
+    for folder in archived, out / "earlier-results" / "1":
+        assert (folder / "mine.txt").read_text() == "mine"
+
+
+def test_an_export_that_the_time_limit_cuts_is_left_to_the_next_allocation(
+        allocation, case, tmp_path):
+    arguments = case(), tmp_path / "out", "2h", "--steps", "2000"
+    (tmp_path / "slow").touch()
+    script = allocation(*arguments)
+    wait_until(lambda: "export" in (tmp_path / "commands").read_text())
+    script.send_signal(signal.SIGUSR1)
+    assert status_of(script) > 3
+    assert (tmp_path / "requests").read_text() == "requeue 7\n"
+    (tmp_path / "slow").unlink()
+    assert status_of(allocation(*arguments)) == 0
+    assert read_summary(tmp_path / "out" / "results")["steps"] == 2000
+    assert (tmp_path / "out" / "results" / "final.h5").exists()
+    # Another `extend` would make a job go on that has converged.
+    assert (tmp_path / "commands").read_text().count("extend") == 1
+
+
+def test_a_job_that_has_had_a_break_finishes(
+        allocation, start_cluster, library, monkeypatch, case, tmp_path):
+    cluster, out = start_cluster(workers=2), tmp_path / "out"
+    job = cluster.submit(case(**ENDLESS), "--workers", 2)
+    cluster.wait_for(job, lambda status: status["step"] > 3000)
+    for node in cluster.nodes(role="worker"):
+        cluster.kill(node)
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", library("other_round_off"))
+        cluster.up().wait_for(
+            job, lambda now: now["breaks"] and now["step"] > now["breaks"][0]["step"])
+    cluster.command("pause", job)
+    cluster.command("extend", job, "--steps", cluster.status(job)["step"] + 10)
+    cluster.command("pack", job, "--out", out / "pack")
+    cluster.down()
+    assert status_of(allocation(case(), out)) == 0
+    assert read_summary(out / "results")["breaks"] and (out / "results" / "final.h5").exists()
 
 
 def test_a_whole_pack_is_used_although_a_hung_node_kept_the_script_waiting(
