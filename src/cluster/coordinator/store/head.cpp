@@ -76,7 +76,13 @@ std::optional<Head> claim_head(EtcdClient& etcd, const std::optional<Head>& seen
   return claimed;
 }
 
+void Term::grant(std::vector<Index> pleas) {
+  const std::lock_guard lock(mutex_);
+  granted_pleas_ = std::move(pleas);
+}
+
 Head Term::next_head() const {
+  const std::lock_guard lock(mutex_);
   Head next = head_;
   ++next.sequence;
   next.granted_pleas = granted_pleas_;
@@ -114,6 +120,7 @@ void Term::commit(const Changes& changes, std::optional<std::uint64_t> digest) {
       throw;
     }
     require_lasting();
+    const std::lock_guard lock(mutex_);
     head_ = std::move(advanced);
     commit_began_ = 0;
     return;

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 
 #include "cluster/coordinator/shared_result.hpp"
 #include "cluster/coordinator/store/etcd_client.hpp"
@@ -72,12 +73,12 @@ class Term {
   // For how long the commit in flight, if any, has been waiting.
   double stalled_seconds() const;
 
-  // For one thread. `commit` returns once the changes are durable, or ends the term and throws
-  // Unavailable. The head keeps its digest unless it is given another.
   Head next_head() const;
+  // For one thread at a time. Returns once the changes are durable, or ends the term and throws
+  // Unavailable. The head keeps its digest unless it is given another.
   void commit(const Changes& changes, std::optional<std::uint64_t> digest = std::nullopt);
-  // For the same thread. The heads of later commits have these.
-  void grant(std::vector<Index> pleas) { granted_pleas_ = std::move(pleas); }
+  // The heads of later commits have these.
+  void grant(std::vector<Index> pleas);
 
   // Returns once a quorum has shown that the term still lasted at some moment after this call
   // began, or throws Unavailable. No clock is trusted. Threads that call together share one read.
@@ -90,6 +91,7 @@ class Term {
   Seconds patience_;
   bool has_rivals_;  // there are other coordinators
   Index number_;
+  mutable std::mutex mutex_;  // of the next two: one thread loads the store while another commits
   Head head_;
   std::vector<Index> granted_pleas_;
   std::atomic<bool> over_ = false;
