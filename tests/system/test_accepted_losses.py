@@ -34,13 +34,45 @@ def test_an_export_waits_for_the_workers_that_are_being_recalled(
         nodes.wait_for_refusal("older than those seen")
 
         nodes.signal(signal.SIGSTOP, *nodes.workers)
-        cluster.command("cluster", "accept-loss")
+        cluster.command("cluster", "accept-loss", "--delete-saves")
         with background("export", job, "--out", tmp_path / "out",
                         "--cluster", cluster.folder) as export:
             assert holds_for(1, lambda: export.poll() is None)
             nodes.signal(signal.SIGCONT, *nodes.workers)
             assert export.wait(60) == 0
     assert len(read_rows(tmp_path / "out")) == len(rows)
+
+
+@pytest.mark.parametrize("workers", ["off", "frozen"])
+def test_an_order_to_end_a_wait_deletes_no_save(start_cluster, case, tmp_path, workers):
+    cluster = start_cluster(workers=1)
+    with Nodes(cluster) as nodes:
+        (lone,) = nodes.coordinators
+        cluster.command("user", "add", "ada")  # by then the worker is in the records
+        nodes.kill(lone)
+        shutil.copytree(nodes.data(lone), tmp_path / "backup")
+        nodes.start(lone)
+        job = cluster.submit(case())
+        rows = cluster.watch(job)
+        nodes.kill(lone)
+        (nodes.kill if workers == "off" else nodes.freeze)(*nodes.workers)
+        nodes.data(lone).rename(tmp_path / "newer")
+        nodes.put_back(lone, tmp_path / "backup")
+        nodes.start(lone)
+        nodes.wait_for_refusal("If they are gone for good")
+
+        if workers == "off":
+            nodes.start(*nodes.workers)
+        else:
+            nodes.signal(signal.SIGCONT, *nodes.workers)
+        nodes.wait_for_refusal("older than those seen")
+        for options in [], ["--keep-saves"]:
+            refusal = cluster.command("cluster", "accept-loss", *options, status=2).stderr
+            assert "--delete-saves" in refusal
+        nodes.kill(lone)
+        nodes.put_back(lone, tmp_path / "newer")
+        nodes.start(lone)
+        assert len(read_rows(cluster.export(job, tmp_path / "out"))) == len(rows)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount a small disk")

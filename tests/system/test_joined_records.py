@@ -77,7 +77,7 @@ def test_a_copy_of_a_running_coordinator_gets_back_what_was_joined_since(start_c
     shutil.copytree(tmp_path / "copy", data)
     shutil.rmtree(cluster.folder / "nodes/worker-1/storage")
     cluster.up().command("status", job, status=None)
-    cluster.command("cluster", "accept-loss")
+    cluster.command("cluster", "accept-loss", "--delete-saves")
     cluster.command("cancel", job)
     cluster.command("archive", job, "--out", tmp_path / "after", "--keep")
     found = records(next((tmp_path / "after").iterdir()))

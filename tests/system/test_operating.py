@@ -137,7 +137,7 @@ def test_a_lone_coordinator_is_restored_from_a_backup(start_cluster, case, tmp_p
 
     assert "accept-loss" in cluster.up().command("status", kept, status=None).stderr
     assert list(cluster.folder.glob(f"nodes/*/storage/save-{forgotten}-*"))
-    cluster.command("cluster", "accept-loss")
+    cluster.command("cluster", "accept-loss", "--delete-saves")
     wait_until(lambda: not list(cluster.folder.glob(f"nodes/*/storage/save-{forgotten}-*")))
     assert (cluster.export(kept, tmp_path / "after") / "final.h5").read_bytes() == field
     cluster.command("extend", moved_on, "--steps", 50)

@@ -23,7 +23,7 @@ def test_a_job_outlives_three_workers_and_a_coordinator_that_a_power_cut_takes(
         nodes.kill(*nodes.coordinators, *nodes.workers)
         nodes.start(*nodes.coordinators[:2], *sorted(set(nodes.workers) - {busy})[2:])
         if coordinators == 1:
-            nodes.wait_for_refusal("`millrace cluster accept-loss` goes on without them")
+            nodes.wait_for_refusal("accept-loss --keep-saves` goes on without them")
             cluster.command("cluster", "accept-loss")
         wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
         logs = [log.read_text() for log in cluster.folder.glob("logs/coordinator-*.log")]

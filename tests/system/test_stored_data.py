@@ -154,9 +154,10 @@ def test_a_stored_run_goes_on_as_its_own_build_would_have(stored):
 def test_a_copied_run_whose_workers_kept_no_notes_says_how_to_go_on(tmp_path):
     stored = opened(STORED / "0.1.0.tar.xz", tmp_path)
     export = "export", stored / "run", "--out", stored / "exported"
-    advice = millrace(*export, status=1).stderr.partition("For that")[2]
-    for command in re.findall("`millrace (.*?)`", advice):
-        millrace(*command.split())
+    *_, order, first, option = re.findall("`(?:millrace )?(.*?)`",
+                                          millrace(*export, status=1).stderr)
+    millrace(*first.split())
+    millrace(*order.split(), *option.split())
     millrace(*export)
     assert_same_results(stored / "exported", stored / "run", 7)
 

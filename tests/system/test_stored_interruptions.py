@@ -193,7 +193,7 @@ def assert_goes_on_from_the_older_records(cluster, folder):
 def test_doubted_disks_show_nothing_until_the_loss_is_accepted(scene_of_three, tmp_path):
     cluster = scene_of_three("doubted")
     start_to_be_refuted(cluster)
-    cluster.command("cluster", "accept-loss")
+    cluster.command("cluster", "accept-loss", "--delete-saves")
     assert_goes_on_from_the_older_records(cluster, tmp_path)
 
 

@@ -59,7 +59,7 @@ def test_a_witness_stops_old_records_though_a_namesake_has_its_name(start_cluste
         restore_a_backup_that_lacks_a_job(
             nodes, case, tmp_path / "backup", lambda: nodes.kill("worker-1"))
         namesake = start_namesake(nodes, "worker-1", tmp_path / "namesake")
-        cluster.command("cluster", "accept-loss")
+        cluster.command("cluster", "accept-loss", "--keep-saves")
         wait_until(lambda: cluster.nodes(role="worker")[0]["pid"] == namesake.pid)
         nodes.start("worker-1")
         wait_until(lambda: "older than those seen by worker-1" in str(nodes.answers()), timeout=20)

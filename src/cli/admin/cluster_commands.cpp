@@ -25,6 +25,8 @@ struct ClusterOptions {
   std::string name;
   std::string host;
   std::string rack;
+  bool keeps_saves = false;
+  bool deletes_saves = false;
 };
 
 void up(const ClusterOptions& options) {
@@ -123,10 +125,14 @@ void replace(const ClusterOptions& options) {
              settings.coordinators.size() == 1 ? "its old data folder" : "an empty data folder");
 }
 
-void accept_loss(Client& client) {
-  const bool accepted = client.post("/v1/accept-loss").at("accepted");
+void accept_loss(Client& client, const ClusterOptions& options) {
+  if (options.keeps_saves && options.deletes_saves)
+    throw BadInput("give either --keep-saves or --delete-saves");
+  Json order = Json::object();
+  if (options.keeps_saves || options.deletes_saves) order["delete_saves"] = options.deletes_saves;
+  const bool accepted = client.post("/v1/accept-loss", order).at("accepted");
   fmt::print("{}\n", accepted || client.may_have_repeated()
-                         ? "The cluster goes on from its older records"
+                         ? "The cluster goes on from the records that it has"
                          : "No worker has seen newer records, so there is no loss to accept");
 }
 
@@ -166,9 +172,12 @@ std::vector<Command> cluster_commands() {
        [options] { replace(*options); }},
       keep_command(),
       rekey_command(),
-      client_command("cluster accept-loss",
-                     "Go on from older records, as from a backup, and delete all newer saves", {},
-                     accept_loss),
+      client_command(
+          "cluster accept-loss", "Go on without missing workers, or from older records",
+          {{"--keep-saves", &options->keeps_saves, "Only end the wait for workers that are gone"},
+           {"--delete-saves", &options->deletes_saves,
+            "Go on from older records, as from a backup, and delete all newer saves"}},
+          [options](Client& client) { accept_loss(client, *options); }),
   };
 }
 

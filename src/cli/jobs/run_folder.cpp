@@ -82,8 +82,8 @@ void RunCluster::start(const std::string& job) {
   } catch (const Behind& error) {
     // The cluster stops with this command, and `accept-loss` needs it to be up.
     fail(
-        "{0}. For that, run `millrace cluster up --dir {1}`, then `millrace cluster accept-loss "
-        "--cluster {1}`, and then this command again",
+        "{0}. For that, first run `millrace cluster up --dir {1}`, and add `--cluster {1}`. Then "
+        "run this command again",
         error.what(), cluster_.folder().path.string());
   }
   doorway_->open();

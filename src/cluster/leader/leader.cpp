@@ -113,6 +113,7 @@ struct Leader::State {
   BatchWriter writer{cluster, timeline};
   Repairer repairer{cluster};
   std::deque<PendingReply> replies;
+  decltype(Output::replies) objections;  // to `accept-loss`, which rest on no record
   double unix_offset = 0;
   double stretch = 1;
   double called_at = 0;
@@ -313,14 +314,19 @@ void Leader::on_request(double now, Index request_id, const Request& request) {
   if (request.action == "upload" || request.action == "unpack" || request.action == "slab_place")
     update_storage(state_->cluster);
   Answer answer;
-  if (request.action == "accept-loss")
+  if (request.action == "accept-loss") {
+    std::optional<bool> deletes;
+    read_member(request.body, "delete_saves", deletes);
+    if (const auto objection = state_->timeline.objection(deletes))
+      return state_->objections.push_back({request_id, {400, {{"error", *objection}}}});
     answer = [reply = state_->accept_loss(request)] { return reply; };
-  else if (state_->timeline.is_behind())
+  } else if (state_->timeline.is_behind()) {
     answer = [reply = Reply{503, {{"error", state_->timeline.complaint()}}}] { return reply; };
-  else if (is_about_kept_copies(request))
+  } else if (is_about_kept_copies(request)) {
     answer = handle(state_->cluster, request, take_kept_request);
-  else
+  } else {
     answer = handle(state_->cluster, request);
+  }
   state_->replies.push_back({request_id, state_->cluster.touches, std::move(answer)});
 }
 
@@ -366,6 +372,7 @@ void Leader::on_tick(double now) {
 Leader::Output Leader::take_output(double now) {
   state_->advance(now);
   Cluster& cluster = state_->cluster;
+  if (!state_->objections.empty()) return {.replies = std::exchange(state_->objections, {})};
   if (state_->timeline.is_behind()) return state_->refuse_all();
   if (is_listening()) return {};
   state_->schedule_if_due();
@@ -384,7 +391,7 @@ bool Leader::is_listening() const { return state_->timeline.is_listening(); }
 
 std::optional<std::string> Leader::missing_witnesses() const {
   const Timeline& timeline = state_->timeline;
-  return timeline.lacks_witnesses() ? std::optional(timeline.roll_call().appeal()) : std::nullopt;
+  return timeline.lacks_witnesses() ? std::optional(timeline.appeal()) : std::nullopt;
 }
 
 bool Leader::waits_in_vain() const { return state_->timeline.roll_call().is_in_vain(); }

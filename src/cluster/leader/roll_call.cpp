@@ -115,7 +115,7 @@ std::string RollCall::appeal() const {
   return fmt::format(
       "the coordinators have started again{}, and only the workers can tell whether their records "
       "are the newest. It waits to hear from {}. {}If they are gone for good, `millrace cluster "
-      "accept-loss` goes on without them",
+      "accept-loss --keep-saves` goes on without them",
       is_of_a_copy() ? " from a copy of their data" : "", list_of(names),
       supplanted.empty()
           ? ""

@@ -83,6 +83,7 @@ Timeline::Standing Timeline::take_testimony(const Heartbeat& heartbeat) {
   if (ahead_.insert(heartbeat.info.name).second && ahead_.size() == 1 && !is_damaged_)
     cluster_.notes.push_back(complaint());
   expect_back(cluster_, heartbeat.info);
+  if (heartbeat.term > 0) has_running_refuter_ = true;
   latest_era_ = std::max(latest_era_, mark.era);
   latest_job_ = std::max(latest_job_, mark.next_job);
   const auto note = [&](const auto& id) {
@@ -104,13 +105,29 @@ std::string Timeline::complaint() const {
   if (is_damaged_)
     return "every copy of some of the coordinators' records is damaged, so nothing is shown, "
            "started or deleted. Start any coordinator that is down, or restore a backup; failing "
-           "that, `millrace cluster accept-loss` goes on from the records that are left, and "
-           "deletes all saves that they do not name";
+           "that, `millrace cluster accept-loss --delete-saves` goes on from the records that are "
+           "left, and deletes all saves that they do not name";
   return fmt::format(
       "the coordinators' records are older than those seen by {}, so nothing is shown, "
       "started or deleted. Bring back the coordinators' newest data folders; if they are gone, "
-      "`millrace cluster accept-loss` goes on from the older records and deletes all newer saves",
+      "`millrace cluster accept-loss --delete-saves` goes on from the older records and deletes "
+      "all newer saves",
       list_of(ahead_));
+}
+
+std::string Timeline::appeal() const {
+  has_appealed_ = true;
+  return roll_call_.appeal();
+}
+
+std::optional<std::string> Timeline::objection(std::optional<bool> deletes) const {
+  // An order that does not say so means deletion only where there has been no wait for it to end.
+  const bool has_had_no_wait = has_running_refuter_ && !has_appealed_;
+  if (is_behind() && !deletes.value_or(has_had_no_wait))
+    return "nothing was done, because going on would now delete saves: " + complaint();
+  if (lacks_witnesses() && deletes.value_or(false))
+    return "nothing was done, because no newer saves are known of: " + appeal();
+  return std::nullopt;
 }
 
 // No worker need have heard of a job that was only queued, so each era has ids of its own, well
@@ -129,10 +146,12 @@ bool Timeline::accept_loss() {
   // Nothing newer is known of, so nothing is given up: a witness that calls later is still heeded.
   const bool was_waiting = lacks_witnesses();
   roll_call_ = {};
+  if (was_waiting) has_appealed_ = true;
   if (!is_behind()) return was_waiting;
   cluster_.notes.emplace_back("the administrator has accepted the loss of the newer records");
   cluster_.era = ++latest_era_;
   ahead_.clear();
+  has_running_refuter_ = false;
   if (std::exchange(is_damaged_, false)) cluster_.touch(Singleton::roster);
   for (auto& [id, job] : cluster_.jobs) {
     if (job.run) fail_attempt(cluster_, job, "the cluster went back to older records");

@@ -44,7 +44,12 @@ class Timeline {
   bool is_behind() const { return is_refuted() || is_damaged_; }
   // A sentence for people, if it is behind.
   std::string complaint() const;
+  // Another, if it lacks witnesses. It takes note that somebody may act on this advice.
+  std::string appeal() const;
 
+  // Why `accept_loss` would not now do what the sender of an order meant, if so. The order may say
+  // whether it `deletes` saves.
+  std::optional<std::string> objection(std::optional<bool> deletes) const;
   // On the administrator's word: goes on from these records, and gives up whatever is newer.
   // Returns false if nothing was amiss.
   bool accept_loss();
@@ -67,7 +72,9 @@ class Timeline {
   std::set<NodeName> heard_;
   RollCall roll_call_;
   std::set<NodeName> ahead_;
-  Index latest_era_ = 0;  // among those
+  Index latest_era_ = 0;              // among those
+  bool has_running_refuter_ = false;  // which would have called any earlier leader of these records
+  mutable bool has_appealed_ = false;
   Index latest_job_ = 0;
   Index skipped_to_ = 0;  // by this leader; once is enough while that id is unused
   std::map<JobId, Attempt> latest_attempts_;

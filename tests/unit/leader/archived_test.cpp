@@ -34,7 +34,7 @@ struct ArchivedSince : testing::Test {
     world.run_until([&] { return world.has_leader() && world.leader().complaint(); }, 10);
     world.run_for(5);
     before_accepting();
-    world.ask("accept-loss", "");
+    world.ask("accept-loss", "", {{"delete_saves", true}});
     world.run_for(5);
   }
   Json snapshots() { return world.status(job)["snapshots"]; }
@@ -157,7 +157,7 @@ TEST_F(ArchivedSinceTwoRestores, IsNotGivenUpOnAWordThatComesBeforeTheRecordsAre
   world.run_for(5);
   for (Index i = 0; i < 3; ++i) world.machines.start(world.machine(i));
   world.run_for(5);
-  world.ask("accept-loss", "");
+  world.ask("accept-loss", "", {{"delete_saves", true}});
   world.run_for(5);
   EXPECT_EQ(snapshots(), Json({10, 20}));
 }

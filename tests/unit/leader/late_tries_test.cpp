@@ -128,7 +128,8 @@ TEST_F(LateTries, AcceptNoLossThatHasComeToLightSince) {
   for (auto& [name, machine] : world.machines.all) world.machines.start(machine);
   world.run_for(30);
   ASSERT_TRUE(world.leader().complaint());
-  EXPECT_EQ(ask(acceptance).status, 503);
+  EXPECT_EQ(ask(acceptance).status, 400);
+  EXPECT_EQ(ask({"admin", true, "accept-loss", "", {{"delete_saves", true}}, "key"}).status, 503);
   EXPECT_TRUE(world.leader().complaint());
 }
 

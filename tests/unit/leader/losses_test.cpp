@@ -62,7 +62,7 @@ TEST_F(Losses, AcceptingAnotherLossKeepsASnapshotWithoutItsManifest) {
   world.replace_leader(0);
   world.machine(0).disk.insert({snapshot, Rank(0)});
   world.run_for(10);
-  EXPECT_EQ(world.ask("accept-loss", "").body["accepted"], true);
+  EXPECT_EQ(world.ask("accept-loss", "", {{"delete_saves", true}}).body["accepted"], true);
   expect_the_other_to_go_on();
   EXPECT_FALSE(world.store.declared_dead.contains(snapshot));
 }
@@ -117,7 +117,7 @@ TEST_F(Losses, RecordsThatLackSomethingUnknownWaitForTheAdministrator) {
   world.run_for(100);
   EXPECT_THAT(world.leader().complaint().value_or(""), HasSubstr("damaged"));
   EXPECT_TRUE(world.machines.is_whole(save));
-  EXPECT_EQ(world.ask("accept-loss", "").body["accepted"], true);
+  EXPECT_EQ(world.ask("accept-loss", "", {{"delete_saves", true}}).body["accepted"], true);
   expect_the_other_to_go_on();
 }
 
@@ -163,7 +163,7 @@ TEST_F(Restore, TheIdOfAJobThatWasOnlyQueuedIsNeverUsedAgain) {
     world.run_for(5);
     restore(Records::maybe_old);
     world.run_until([&] { return world.has_leader() && world.leader().complaint(); }, 10);
-    world.ask("accept-loss", "");
+    world.ask("accept-loss", "", {{"delete_saves", true}});
     world.run_for(15);
   }
 }
@@ -178,7 +178,7 @@ TEST_F(Restore, NorIsOneThatWasGivenAfterTheWaitForAWorkerWasEnded) {
   for (int restores = 0; restores < 2; ++restores) {
     restore(Records::copied);
     world.run_for(15);
-    EXPECT_EQ(world.ask("accept-loss", "").body["accepted"], true);
+    EXPECT_EQ(world.ask("accept-loss", "", {{"delete_saves", restores > 0}}).body["accepted"], true);
     world.run_for(15);
     Request waiting = world.submission(small_case(1, 10), "ada");
     waiting.body["after"] = job;
@@ -201,7 +201,7 @@ TEST_F(Restore, ALossIsAcceptedThoughAWorkerOfAPausedJobHasBeenRemoved) {
   world.run_until([&] { return world.seen[job].step > shown; }, 60);
   restore(Records::current);
   world.run_until([&] { return world.has_leader() && world.leader().complaint(); }, 10);
-  EXPECT_EQ(world.ask("accept-loss", "").body["accepted"], true);
+  EXPECT_EQ(world.ask("accept-loss", "", {{"delete_saves", true}}).body["accepted"], true);
 }
 
 TEST(Restored, UploadsHaveOtherNamesThoughTermsAreCountedAgain) {

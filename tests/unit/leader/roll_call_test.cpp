@@ -221,13 +221,36 @@ TEST_F(RollCall, EveryWitnessLearnsOfAStartThoughNothingElseHasChanged) {
   EXPECT_NE(world.machine(0).mark.author, before.author);
 }
 
+TEST_F(RollCall, AnOrderToEndAWaitDeletesNothingOnceAWorkerHasShownNewerRecords) {
+  go_on_after_a_backup();
+  const auto saves = world.machine(0).disk.size();
+  cut_power(Records::copied);
+  world.store = backup;
+  world.run_for(20);
+  EXPECT_THAT(world.leader().missing_witnesses().value_or(""), HasSubstr("--keep-saves"));
+  EXPECT_EQ(world.ask("accept-loss", "", {{"delete_saves", true}}).status, 400);
+  start({0, 1, 2, 3});
+  for (Index leaders = 0; leaders < 2; ++leaders) {
+    world.run_for(5);
+    for (const Json& order : {Json::object(), Json{{"delete_saves", false}}})
+      EXPECT_THAT(world.ask("accept-loss", "", order).body.value("error", ""),
+                  HasSubstr("--delete-saves"));
+    world.replace_leader(1);
+  }
+  world.run_for(30);
+  EXPECT_EQ(world.machine(0).disk.size(), saves);
+  EXPECT_EQ(world.ask("accept-loss", "", {{"delete_saves", true}}).status, 200);
+  world.run_for(30);
+  EXPECT_LT(world.machine(0).disk.size(), saves);
+}
+
 TEST_F(RollCall, ANamesakeThatMissedAnAcceptedLossHasNobodyElseRecalled) {
   go_on_after_a_backup();
   cut_power(Records::maybe_old);
   world.store = backup;
   start({0, 1, 2, 3});
   world.run_for(5);
-  EXPECT_EQ(world.ask("accept-loss", "").body["accepted"], true);
+  EXPECT_EQ(world.ask("accept-loss", "", {{"delete_saves", true}}).body["accepted"], true);
   world.run_for(30);
   world.leader().take_output(world.now);
   world.leader().on_summary(world.now, first_summary(namesake_of(0)));

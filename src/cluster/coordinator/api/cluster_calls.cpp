@@ -109,7 +109,10 @@ HttpResponse remove_node(const Call& call) {
 
 HttpResponse accept_loss(const Call& call) {
   if (!call.administrator) throw HttpError(403, "only the administrator may accept a loss");
-  return response_for(call.ask("accept-loss", "", Json::object()));
+  const Json body = json_body(call.request);
+  if (body.contains("delete_saves") && !body["delete_saves"].is_boolean())
+    throw HttpError(400, "delete_saves must be true or false");
+  return response_for(call.ask("accept-loss", "", body));
 }
 
 HttpResponse rekey(const Call& call) {

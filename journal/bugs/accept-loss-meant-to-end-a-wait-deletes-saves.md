@@ -1,0 +1,13 @@
+# `accept-loss`, meant to end a wait, deletes saves
+
+**Found by.** A model that tested the operator's tools.
+
+**How it showed.** A coordinator on a backup advised `accept-loss` to go on without its workers. They came on just before the command, which then deleted a finished job's only save.
+
+**Cause.** One request had two meanings, and the leader chose by its state when the request arrived.
+
+**Fix.** The request says which it means, each piece of advice names its option, and an order that no longer fits is refused. Always requiring an option would be simpler, but would break the documented restore of a lone coordinator under running workers. So an order without one still deletes, but only where nobody can have been advised to end a wait: this leader has given no such advice, and a worker that was running all along refutes it. A flag in the leader alone would not outlast a change of leader.
+
+**Test.** `RollCall.AnOrderToEndAWaitDeletesNothingOnceAWorkerHasShownNewerRecords` and `test_an_order_to_end_a_wait_deletes_no_save`.
+
+**Cost.** A script that restores a whole stopped cluster must add `--delete-saves`.
