@@ -555,10 +555,16 @@ run_allocation() {
 # SIGTERM may come to every process at once. Those of the subshell ignore it, and this one passes
 # each notice on through a pipe. A trap in the subshell would end it now and then, because bash 5.2
 # cannot parse one that falls due within a command substitution.
-exec {time_notice}<> <(:) {end_notice}<> <(:)
+exec {time_notice}<> <(:) {end_notice}<> <(:) {exit_status}<> <(:)
 trap 'has_had "$time_notice" || echo >&"$time_notice"' USR1
 trap 'has_had "$end_notice" || echo >&"$end_notice"' TERM
-(trap '' TERM USR1 && run_allocation) &
+(
+  trap '' TERM USR1
+  trap 'echo $? >&"$exit_status"' EXIT  # `wait` loses the status if a signal comes with it
+  (run_allocation)
+) &
 allocation=$!
 while is_alive "$allocation"; do wait "$allocation" || true; done
-wait "$allocation"
+trap '' TERM USR1
+read -rt 1 -u "$exit_status" status || status=1
+exit "$status"

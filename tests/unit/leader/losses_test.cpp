@@ -178,7 +178,8 @@ TEST_F(Restore, NorIsOneThatWasGivenAfterTheWaitForAWorkerWasEnded) {
   for (int restores = 0; restores < 2; ++restores) {
     restore(Records::copied);
     world.run_for(15);
-    EXPECT_EQ(world.ask("accept-loss", "", {{"delete_saves", restores > 0}}).body["accepted"], true);
+    EXPECT_EQ(world.ask("accept-loss", "", {{"delete_saves", restores > 0}}).body["accepted"],
+              true);
     world.run_for(15);
     Request waiting = world.submission(small_case(1, 10), "ada");
     waiting.body["after"] = job;
