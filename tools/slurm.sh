@@ -2,6 +2,7 @@
 # Runs one case through as many Slurm allocations as it needs. See docs/operations/slurm.md.
 # The package has it as bin/millrace-slurm. A batch script ends by exec of it, so that Slurm's
 # signals reach it. It also runs itself on the nodes, under srun.
+# shellcheck disable=SC2317  # srun calls some functions by name
 set -eu
 shopt -s nullglob
 
