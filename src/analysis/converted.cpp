@@ -6,8 +6,9 @@
 #include "analysis/cubic.hpp"
 #include "analysis/regrid.hpp"
 #include "base/portable_math.hpp"
+#include "case/scales.hpp"
 #include "grid/resampling.hpp"
-#include "physics/laminar_profile.hpp"
+#include "physics/band.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -40,21 +41,50 @@ Move move_in_x(const Conversion& conversion, const Grid& grid, bool on_faces) {
   return {conversion.is_reversed(), on_faces, conversion.shift / grid.dx()};
 }
 
-Move move_in_z(const Conversion& conversion, bool on_faces) {
-  return {conversion.is_reversed(), on_faces, 0};
+Move move_in_z(const Conversion& conversion, const Grid& grid, bool on_faces) {
+  return {conversion.is_reversed(), on_faces, conversion.shift_in_z / grid.dz()};
 }
 
-// Its complex amplitude solves the equation of an Ekman layer under a wall that moves at 1.
-std::vector<double> profile_of(const StokesLayer& layer, const Grid& grid) {
-  const Case ekman{.grid = grid,
-                   .flow = {.viscosity = 1,
-                            .pressure_gradient = 0,
-                            .rotation = {0, -layer.frequency_over_viscosity / 2, 0}},
-                   .walls = {grid.y_faces.back() < 1, {1, 0}, {1, 0}}};
-  std::vector<double> profile;
-  for (const auto& [real, imaginary] : laminar_profile(ekman))
-    profile.push_back(layer.amplitude *
-                      (real * portable::sin(layer.phase) + imaginary * portable::cos(layer.phase)));
+using Complex = std::complex<double>;
+
+Complex turn(double angle) { return {portable::cos(angle), portable::sin(angle)}; }
+
+// Solves W'' = (k^2 + i (frequency - k U) / nu) W, with W = 1 on the walls and no slope at a lid.
+// A pulsation has a uniform force instead, and W = 0 on the walls.
+std::vector<Complex> shape_of(const StokesLayer& layer, const Grid& grid,
+                              const std::vector<InPlane>& means) {
+  const Index last = grid.ny() - 1;
+  const bool has_lid = grid.y_faces.back() < 1;
+  std::vector<Complex> values(grid.ny()), back(grid.ny());
+  for (Index j = 0; j <= last; ++j) {
+    const Links link = links_in_y(grid, kU, j);
+    const double below = j > 0 ? link.below : 0, above = j < last ? link.above : 0;
+    const double to_walls = 2 * (link.below - below + (has_lid ? 0 : link.above - above));
+    Complex own(below + above + to_walls + layer.wavenumber * layer.wavenumber,
+                layer.frequency_over_viscosity - layer.drift * means[j][0]);
+    values[j] = layer.is_pulsation ? 1 : to_walls;
+    if (j > 0) {
+      own -= below * back[j - 1];
+      values[j] += below * values[j - 1];
+    }
+    values[j] /= own;
+    back[j] = above / own;
+  }
+  for (Index j = last - 1; j >= 0; --j) values[j] += back[j] * values[j + 1];
+  return values;
+}
+
+// Whose imaginary part is the layer's velocity at x = 0.
+std::vector<Complex> profile_of(const StokesLayer& layer, const Grid& grid,
+                                const std::vector<InPlane>& means) {
+  std::vector<Complex> profile = shape_of(layer, grid, means);
+  Complex size = layer.amplitude * turn(layer.phase);
+  if (layer.is_pulsation) {
+    Complex bulk;
+    for (Index j = 0; j < grid.ny(); ++j) bulk += profile[j] * grid.dy(j) / height_of(grid);
+    size /= bulk;
+  }
+  for (Complex& value : profile) value *= size;
   return profile;
 }
 
@@ -71,39 +101,56 @@ Converted::Converted(ArraySource& stored, Grid grid, double frame_velocity, Conv
 void Converted::read(std::string_view name, const View& into) {
   read_moved(conversion_.stored_name(name), into);
   if (name != "u" && name != "v" && name != "w") return;
+  if (name != "v" && additions_.empty()) prepare_additions();
   const double factor = name == "v" ? std::abs(conversion_.factor) : conversion_.factor;
   const double frame = name == "u" ? frame_velocity_ : 0;
   for (Index j = into.box.y.begin; j < into.box.y.end; ++j) {
-    const double added = name == "v" ? 0 : additions()[j][name == "u" ? 0 : 1];
+    const double added = name == "v" ? 0 : additions_[j][name == "u" ? 0 : 1];
     for (Index k = into.box.z.begin; k < into.box.z.end; ++k)
       for (double& value : std::span(into.line(j, k), into.box.x.size()))
         value = factor * (value + frame) + added;
+    if (name != "w") continue;
+    for (const auto& [across, along] : waves_)
+      for (Index k = into.box.z.begin; k < into.box.z.end; ++k)
+        for (Index i = into.box.x.begin; i < into.box.x.end; ++i)
+          into(j, k, i) += across[j].real() * along[i].imag() + across[j].imag() * along[i].real();
   }
 }
 
-const std::vector<InPlane>& Converted::additions() {
-  if (!additions_.empty()) return additions_;
+void Converted::prepare_additions() {
   const Conversion& c = conversion_;
-  const bool turns = c.mean_matrix != decltype(c.mean_matrix){};
-  const std::vector<InPlane> means = turns ? means_() : std::vector<InPlane>(grid_.ny());
+  const bool needs_means =
+      c.mean_matrix != decltype(c.mean_matrix){} ||
+      std::ranges::any_of(c.stokes_layers, [](const StokesLayer& one) { return one.drift != 0; });
+  std::vector<InPlane> means = needs_means ? means_() : std::vector<InPlane>(grid_.ny());
+  for (InPlane& mean : means) mean[0] += frame_velocity_;
   additions_.resize(grid_.ny());
   for (Index j = 0; j < grid_.ny(); ++j) {
     const double y = grid_.y(j);
-    const double u = means[j][0] + frame_velocity_ - c.walls_before[0];
+    const double u = means[j][0] - c.walls_before[0];
     const double w = means[j][1] - c.walls_before[1];
     for (const int n : {0, 1})
       additions_[j][n] = c.mean_matrix[n][0] * u + c.mean_matrix[n][1] * w + c.uniform[n] +
                          c.sliding[n] * y + c.through[n] * 1.5 * (1 - y * y);
   }
-  for (const StokesLayer& layer : c.stokes_layers)
-    for (Index j = 0; const double w : profile_of(layer, grid_)) additions_[j++][1] += w;
-  return additions_;
+  for (const StokesLayer& layer : c.stokes_layers) {
+    Wave wave{profile_of(layer, grid_, means)};
+    if (layer.wavenumber == 0) {
+      for (Index j = 0; j < grid_.ny(); ++j)
+        additions_[j][layer.is_pulsation ? 0 : 1] += wave.across[j].imag();
+      continue;
+    }
+    for (Index i = 0; i < grid_.nx; ++i)
+      wave.along.push_back(turn(-layer.wavenumber * (static_cast<double>(i) + 0.5) * grid_.dx()));
+    waves_.push_back(std::move(wave));
+  }
 }
 
 void Converted::read_moved(const std::string& name, const View& into) {
-  if (!conversion_.is_reversed() && conversion_.shift == 0) return stored_.read(name, into);
+  if (!conversion_.is_reversed() && conversion_.shift == 0 && conversion_.shift_in_z == 0)
+    return stored_.read(name, into);
   const Move x = move_in_x(conversion_, grid_, name == "u");
-  const Move z = move_in_z(conversion_, name == "w");
+  const Move z = move_in_z(conversion_, grid_, name == "w");
   const Box nodes{into.box.y, z.nodes_of(into.box.z), x.nodes_of(into.box.x)};
   tile_.resize(nodes.size());
   const View tile = View::packed(tile_.data(), nodes);
@@ -122,10 +169,9 @@ std::vector<Box> cells_to_start_from(const Grid& from, const Conversion& convers
     return both.size() >= period ? std::vector<Range>{{0, period}} : periodic_images(both, period);
   };
   std::vector<Box> boxes;
-  for (Box box : source_cells(from, settings.grid, block)) {
-    if (repeats_along_wave(from, settings)) box.x = {0, from.nx};
-    for (const Range z : images(move_in_z(conversion, true).nodes_of(box.z),
-                                move_in_z(conversion, false).nodes_of(box.z), from.nz))
+  for (const Box& box : source_cells(from, settings.grid, block, exact_repeats(from, settings))) {
+    for (const Range z : images(move_in_z(conversion, from, true).nodes_of(box.z),
+                                move_in_z(conversion, from, false).nodes_of(box.z), from.nz))
       for (const Range x : images(move_in_x(conversion, from, true).nodes_of(box.x),
                                   move_in_x(conversion, from, false).nodes_of(box.x), from.nx))
         boxes.push_back({box.y, z, x});

@@ -1,6 +1,7 @@
 // A stored field with a Conversion applied, still on its own grid.
 #pragma once
 
+#include <complex>
 #include <functional>
 
 #include "case/conversion.hpp"
@@ -21,7 +22,12 @@ class Converted : public ArraySource {
   void read(std::string_view name, const View& into) override;
 
  private:
-  const std::vector<InPlane>& additions();
+  // A layer that varies along x. It adds Im(across[j] along[i]) to w.
+  struct Wave {
+    std::vector<std::complex<double>> across, along;
+  };
+
+  void prepare_additions();
   void read_moved(const std::string& name, const View& into);
 
   ArraySource& stored_;
@@ -30,6 +36,7 @@ class Converted : public ArraySource {
   Conversion conversion_;
   Means means_;
   std::vector<InPlane> additions_;  // to u and w in each plane; empty until needed
+  std::vector<Wave> waves_;
   std::vector<double> tile_;
 };
 

@@ -10,7 +10,8 @@ namespace millrace::inline analysis {
 Perturbed::Perturbed(ArraySource& velocity, const Grid& from, const Case& settings)
     : velocity_(velocity),
       settings_(settings),
-      is_noisy_(settings.initial.perturb || repeats_along_wave(from, settings)) {}
+      is_noisy_(settings.initial.perturb || exact_repeats(from, settings).x ||
+                exact_repeats(from, settings).z) {}
 
 void Perturbed::read(std::string_view name, const View& into) {
   // The projection can double it, and a thousandth is promised.

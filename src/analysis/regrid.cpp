@@ -7,7 +7,7 @@
 #include "analysis/variables.hpp"
 #include "base/error.hpp"
 #include "case/conversion.hpp"
-#include "grid/resampling.hpp"
+#include "case/terms/traits.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -30,12 +30,10 @@ Stencils identity(Index cells) {
 Stencils periodic_stencils(PeriodicAxis from, PeriodicAxis to, double offset, bool alike) {
   if (copies_to_fill(from, to) == 1 && from.cells == to.cells) return identity(to.cells);
   Stencils stencils;
-  const double even_step =
-      copies_to_fill(from, to) * static_cast<double>(from.cells) / static_cast<double>(to.cells);
   for (Index cell = 0; cell < to.cells; ++cell) {
     const double position = static_cast<double>(cell) + offset;
-    stencils.push_back(Cubic::evenly_spaced(
-        (alike ? position * even_step : position_in_source(from, to, position)) - offset));
+    stencils.push_back(
+        Cubic::evenly_spaced(position_in_source(from, to, position, alike) - offset));
   }
   return stencils;
 }
@@ -106,11 +104,12 @@ class Regridded : public ArraySource {
     const Variable variable = variable_named(name);
     const double factor = is_scalar(variable) ? 1 : factor_;
     const Grid &from = from_.grid, &to = settings_.grid;
-    const Stencils x = periodic_stencils({from.nx, from.lx}, {to.nx, to.lx}, offset_in_x(variable),
-                                         repeats_along_wave(from, settings_));
+    const ExactRepeats exact = exact_repeats(from, settings_);
+    const Stencils x =
+        periodic_stencils({from.nx, from.lx}, {to.nx, to.lx}, offset_in_x(variable), exact.x);
     const Stencils y = wall_normal_stencils(from, settings_, variable);
     const Stencils z =
-        periodic_stencils({from.nz, from.lz}, {to.nz, to.lz}, offset_in_z(variable), false);
+        periodic_stencils({from.nz, from.lz}, {to.nz, to.lz}, offset_in_z(variable), exact.z);
     for (const Range run : tiles_of(x, into.box.x, kLongestTileLine)) {
       const Range line = nodes_of(x, run);
       const Index lines = kTileValues / line.size();
@@ -178,9 +177,12 @@ double velocity_factor(double bulk_velocity, const Case& settings) {
   return known ? flow.expected_bulk_velocity / bulk_velocity : 1;
 }
 
-bool repeats_along_wave(const Grid& from, const Case& settings) {
+ExactRepeats exact_repeats(const Grid& from, const Case& settings) {
   const Grid& to = settings.grid;
-  return has_wall_wave(settings) && copies_to_fill({from.nx, from.lx}, {to.nx, to.lx}) > 1;
+  const terms::Traits traits = terms::traits_of(settings);
+  return {(traits.tied_in_x || has_wall_wave(settings)) &&
+              copies_to_fill({from.nx, from.lx}, {to.nx, to.lx}) > 1,
+          traits.tied_in_z && copies_to_fill({from.nz, from.lz}, {to.nz, to.lz}) > 1};
 }
 
 void read_periodically(ArraySource& arrays, std::string_view name, const Grid& grid,

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "case/case.hpp"
+#include "grid/resampling.hpp"
 #include "grid/view.hpp"
 
 namespace millrace::inline analysis {
@@ -12,9 +13,10 @@ namespace millrace::inline analysis {
 // `bulk_velocity` to the case's. That is 1 if either is 0, which also stands for unknown.
 double velocity_factor(double bulk_velocity, const Case& settings);
 
-// Whether a field on `from` is repeated in x under a wave on the walls. The copies must then keep
-// to the wave, so they are alike, and only noise can part them.
-bool repeats_along_wave(const Grid& from, const Case& settings);
+// The axes along which a field on `from` is repeated under a wave on the walls, or among things
+// that stand in place. The copies must keep to those, so they are alike, and only noise can part
+// them.
+ExactRepeats exact_repeats(const Grid& from, const Case& settings);
 
 // `into` may reach beyond the ends of `grid` in x and z.
 void read_periodically(ArraySource& arrays, std::string_view name, const Grid& grid,

@@ -24,7 +24,8 @@ void read_table(const KeyTable& table, const Section& section, Keys wanted, Case
   if (table.complete != nullptr) table.complete(section, settings);
 }
 
-Case read_document(const toml::table& document, const Origin& origin, Keys wanted) {
+Case read_document(const toml::table& document, const Origin& origin, Keys wanted,
+                   std::optional<std::string_view> last_table = {}) {
   const Entry whole(document, "", origin);
   const Section top(whole, case_schema());
   const toml::table nothing;
@@ -36,6 +37,7 @@ Case read_document(const toml::table& document, const Origin& origin, Keys wante
                      origin.file, table.name);
     const Entry entry = given.value_or(Entry(nothing, std::string(table.name), origin));
     read_table(table, Section(entry, case_schema()), wanted, settings);
+    if (table.name == last_table) break;
   }
   return settings;
 }
@@ -83,6 +85,11 @@ Case parse_edited_case(std::string_view text, std::string_view original,
                        std::string_view file_name) {
   const toml::table edited = parse_toml(text, file_name), file = parse_toml(original, file_name);
   return read_document(edited, {file_name, &edited, &file}, Keys::all);
+}
+
+Grid parse_grid(std::string_view text, std::string_view original, std::string_view file_name) {
+  const toml::table edited = parse_toml(text, file_name), file = parse_toml(original, file_name);
+  return read_document(edited, {file_name, &edited, &file}, Keys::all, "grid").grid;
 }
 
 Case parse_begun_case(std::string_view text, std::string_view file_name) {

@@ -18,6 +18,9 @@ Case parse_case(std::string_view text, std::string_view file_name);
 Case parse_edited_case(std::string_view text, std::string_view original,
                        std::string_view file_name);
 
+// Likewise, but only as far as the grid, which needs no maps.
+Grid parse_grid(std::string_view text, std::string_view original, std::string_view file_name);
+
 // As parse_case, for the text that a job began with, perhaps under an earlier release. Only the
 // keys that have an effect and cannot change are read.
 Case parse_begun_case(std::string_view text, std::string_view file_name);

@@ -6,9 +6,11 @@
 
 #include "base/error.hpp"
 #include "base/json.hpp"
+#include "base/portable_math.hpp"
 #include "case/drives.hpp"
 #include "case/reached_flow.hpp"
 #include "case/scales.hpp"
+#include "case/timetables.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -28,32 +30,28 @@ struct Drive {
 Drive drive_of(const Case& settings, const Case& other) {
   const FlowSettings& flow = settings.flow;
   Drive drive{through_flow(settings), sliding_velocity(settings)};
-  const double gradient = std::abs(flow.pressure_gradient.value_or(0));
+  const double push = flow.bulk_velocity ? 0 : mean_push(settings)[0], gradient = std::abs(push);
   if (gradient != 0 && !flow.geostrophic_wind && !other.flow.bulk_velocity)
     drive.through[1] =
         drive.through[0] * 2 * flow.rotation[1] * unturned_speed(settings) / gradient;
   // A laminar start with nothing to disturb it stays far faster than the expected, turbulent flow.
   if (gradient != 0 && other.flow.bulk_velocity && settings.initial.kind == StartKind::laminar &&
       flow.viscosity > 0 && rotation_rate(settings) == 0 &&
-      !terms::traits_of(settings).pulls_wall && !is_buoyant(settings))
-    drive.through[0] = *flow.pressure_gradient / (3 * flow.viscosity);
+      !terms::traits_of(settings).pulls_wall && resistance_of(settings).at(1) == 0 &&
+      !is_buoyant(settings))
+    drive.through[0] = push / (3 * flow.viscosity);
   return drive;
 }
 
-// If the walls change, it is the one nearest to `speed` that they pass through.
-double driven_convection_near(double speed, const Case& settings) {
+// If the walls or sources change, it is the one nearest to `speed` that they pass through. A child
+// that repeats its parent's has that very speed at `time`.
+double driven_convection_near(double speed, double time, const Case& settings) {
   double least = INFINITY, greatest = 0;
-  const auto look_at = [&](const Polyline& wall) {
-    for (const auto [time, value] : wall.points()) {
-      const double then = driven_convection(settings, time, time);
-      least = std::min(least, then);
-      greatest = std::max(greatest, then);
-    }
-  };
-  look_at({});
-  for (const ScalarSettings& scalar : settings.scalars)
-    for (const std::size_t side : {0, 1})
-      look_at(scalar.values.at(side).value_or(scalar.fluxes.at(side)));
+  for (const double corner : telling_times(all_tables(settings), {time})) {
+    const double then = driven_convection(settings, corner, corner);
+    least = std::min(least, then);
+    greatest = std::max(greatest, then);
+  }
   return std::clamp(speed, least, greatest);
 }
 
@@ -63,7 +61,7 @@ double driven_convection_near(double speed, const Case& settings) {
 std::array<double, 2> convective_speeds(const Case& parent, double time, const Case& child) {
   constexpr double kTurnoversOfLag = 2;
   const double now = driven_convection(parent, time, time);
-  const double wanted = driven_convection_near(now, child);
+  const double wanted = driven_convection_near(now, time, child);
   if (now == 0) return {0, wanted};
   const double since = time - kTurnoversOfLag * height_of(parent.grid) / now;
   const double fastest =
@@ -82,13 +80,17 @@ Case with_buoyancy_of(const Case& child, Case parent) {
   return parent;
 }
 
-// Of the first kind of drive that either case has. It is 1 unless both have it.
-double ratio_of_speeds(const Case& parent, double time, const Case& child) {
+// Of the first kind of drive that either case has. It is 1 unless both have it. A mean flow that
+// lags its drive may swing through rest, but its eddies do not. So it counts as having at least the
+// speed `aimed_at` by that drive, or else the child's.
+double ratio_of_speeds(const Case& parent, double aimed_at, double time, const Case& child) {
+  const double wanted = norm(drive_of(child, parent).strongest());
+  const double reached = norm(drive_of(parent, child).strongest());
   const auto amplitude = [](const Case& settings) {
     return std::abs(settings.walls.oscillation.value_or(Oscillation{}).amplitude);
   };
   const std::array<std::array<double, 2>, 4> speeds{
-      {{norm(drive_of(parent, child).strongest()), norm(drive_of(child, parent).strongest())},
+      {{std::max(reached, std::min(aimed_at, wanted)), wanted},
        convective_speeds(parent, time, child),
        {convective_speed(parent), convective_speed(with_buoyancy_of(child, parent))},
        {amplitude(parent), amplitude(child)}}};
@@ -110,9 +112,9 @@ std::array<InPlane, 2> turning(InPlane from, InPlane to, bool mirrored) {
 
 // A periodic box can be turned only by half a turn, so any other angle turns just the mean flow.
 // What the child's drive then still lacks is added in its laminar shape.
-Conversion between_drives(const Case& parent, double time, const Case& child) {
+Conversion between_drives(const Case& parent, double aimed_at, double time, const Case& child) {
   const Drive before = drive_of(parent, child), after = drive_of(child, parent);
-  const double ratio = ratio_of_speeds(parent, time, child);
+  const double ratio = ratio_of_speeds(parent, aimed_at, time, child);
   const InPlane from = before.strongest(), to = after.strongest();
   const bool both_driven = from != InPlane{} && to != InPlane{};
   const bool alike = both_driven && before.is_sheared() == after.is_sheared();
@@ -133,10 +135,37 @@ Conversion between_drives(const Case& parent, double time, const Case& child) {
   return conversion;
 }
 
-// A pulsation that the child shares simply goes on.
-Case parent_at(const Case& parent, double time, const Case& child) {
-  const bool shared = drives_of(parent).pulsation == drives_of(child).pulsation;
-  return flow_reached_at(shared ? without_pulsation(parent) : parent, time);
+// Whether the child goes through its parent's timetables again. A flow rate that begins anew at
+// another value leaves the field no choice but to follow.
+bool repeats_history(const Case& parent, const Case& parent_now, const Case& child) {
+  return driving_tables(parent) == driving_tables(child) &&
+         parent_now.flow.bulk_velocity == child.flow.bulk_velocity;
+}
+
+// To within what a timetable may change between the time that a user meant and a field's own.
+bool are_driven_alike(const Case& a, const Case& b) {
+  constexpr double kAlike = 0.02;
+  return std::ranges::all_of(
+      std::array{through_flow, sliding_velocity, mean_wall_velocity}, [&](const auto velocity) {
+        return norm(less(velocity(a), velocity(b))) <= kAlike * norm(velocity(b));
+      });
+}
+
+// A child that keeps its parent's drive takes over the flow's lag behind it too. For any other,
+// the parent counts as far as it has come. A pulsation that they share is left to meet_pulsation.
+Conversion between_histories(const Case& parent, double time, const Case& child) {
+  const Case past = share_pulsation(parent, child) ? without_pulsation(parent) : parent;
+  const Case first = driven_as_at(child, 0);
+  if (drives_of(past).pulsation) return between_drives(flow_reached_at(past, time), 0, time, first);
+  const Case begun = driven_as_at(past, 0), now = driven_as_at(past, time);
+  if (repeats_history(past, now, child) && are_driven_alike(begun, first))
+    return between_drives(begun, 0, time, first);
+  if (are_driven_alike(now, first)) return between_drives(now, 0, time, first);
+  // A drive that opposes the child's is still braking the flow that the child wants.
+  constexpr double kShareIfOpposed = 1.0 / 3;
+  const InPlane aim = drive_of(now, first).strongest();
+  const double share = dot(aim, drive_of(first, now).strongest()) < 0 ? kShareIfOpposed : 1;
+  return between_drives(flow_reached_at(past, time), share * norm(aim), time, first);
 }
 
 // The child's wave has the phase -k x, where the stored cells have `phase` - `wavenumber` x.
@@ -144,32 +173,55 @@ double shift_onto_wave(double phase, double wavenumber) {
   return std::remainder(phase, kFullTurn) / wavenumber;
 }
 
-StokesLayer stokes_layer_of(const Case& settings, double factor, double phase) {
-  const Oscillation& wave = *settings.walls.oscillation;
-  return {factor * wave.amplitude, phase, kFullTurn / wave.period / settings.flow.viscosity};
+// Both are laid on the field once it is turned and multiplied, and before its initial.scale.
+void exchange_layers(StokesLayer before, StokesLayer after, const Case& child,
+                     Conversion& conversion) {
+  const double scale = child.initial.scale.value_or(1);
+  before.amplitude *= -conversion.factor;
+  if (conversion.is_reversed()) before.wavenumber = -before.wavenumber;
+  after.amplitude /= scale;
+  after.drift *= scale * conversion.factor;
+  conversion.stokes_layers.insert(conversion.stokes_layers.end(), {before, after});
 }
 
-// The child begins at time 0. A wave's phase is met by moving the field along x. Walls that move as
-// a whole offer no such place, so the parent's Stokes layer is exchanged for the child's.
-void meet_walls_phase(const Case& parent, double time, double first_x, const Case& child,
-                      Conversion& conversion) {
-  if (!phase_depends_on_time(parent, child)) return;
-  const Oscillation &before = *parent.walls.oscillation, &after = *child.walls.oscillation;
-  const double phase = kFullTurn * std::fmod(time, before.period) / before.period;
-  if (has_wall_wave(parent)) {
-    // A sine that runs the other way, or has the other sign, is the same half a wave further on.
-    const bool opposed =
-        (before.amplitude * before.wavenumber > 0) != (after.amplitude * after.wavenumber > 0);
-    conversion.shift = shift_onto_wave(
-        phase - before.wavenumber * first_x + (opposed ? std::numbers::pi : 0), before.wavenumber);
-  } else {
-    conversion.stokes_layers = {stokes_layer_of(parent, -conversion.factor, phase),
-                                stokes_layer_of(child, 1 / child.initial.scale.value_or(1), 0)};
-  }
+// Wakes must stay behind their turbines, and a hill's flow over it, wherever the stored cells
+// began. Returns whether that settles the shift along x.
+bool keep_in_place(const Case& parent, InPlane first, const Case& child, Conversion& conversion) {
+  const terms::Traits before = terms::traits_of(parent), after = terms::traits_of(child);
+  if (before.tied_in_z && after.tied_in_z)
+    conversion.shift_in_z = -std::remainder(first[1], parent.grid.lz);
+  if (!before.tied_in_x || !after.tied_in_x) return false;
+  conversion.shift = -std::remainder(first[0], parent.grid.lx);
+  return true;
 }
 
-// Wakes must stay behind their turbines, wherever the grid has moved.
-bool stays_in_place(const Case& settings) { return terms::traits_of(settings).is_local; }
+bool walls_oscillate_alike(const Case& parent, const Case& child) {
+  const auto &before = parent.walls.oscillation, &after = child.walls.oscillation;
+  return (has_wall_wave(parent) && has_wall_wave(child)) ||
+         (before && after && before->wavenumber == 0 && after->wavenumber == 0);
+}
+
+// The child begins at time 0. A wave's phase is met by moving the field along x, if it is free to
+// move. Walls that move as a whole offer no such place. Failing that, the layers are exchanged.
+void meet_place_and_walls(const Case& parent, double time, InPlane first, const Case& child,
+                          Conversion& conversion) {
+  const bool is_tied = keep_in_place(parent, first, child, conversion);
+  if (!walls_oscillate_alike(parent, child)) return;
+  const StokesLayer before = layer_of_walls(parent, time), after = layer_of_walls(child, 0);
+  if (is_tied || !has_wall_wave(parent)) return exchange_layers(before, after, child, conversion);
+  // A sine that runs the other way, or has the other sign, is the same half a wave further on.
+  const bool opposed =
+      (before.amplitude * before.wavenumber > 0) != (after.amplitude * after.wavenumber > 0);
+  conversion.shift = shift_onto_wave(
+      before.phase - before.wavenumber * first[0] + (opposed ? std::numbers::pi : 0),
+      before.wavenumber);
+}
+
+void meet_pulsation(const Case& parent, double time, const Case& child, Conversion& conversion) {
+  if (share_pulsation(parent, child))
+    exchange_layers(layer_of_pulsation(parent, time), layer_of_pulsation(child, 0), child,
+                    conversion);
+}
 
 bool same_but_for_capitals(std::string_view a, std::string_view b) {
   return std::ranges::equal(
@@ -178,25 +230,27 @@ bool same_but_for_capitals(std::string_view a, std::string_view b) {
 
 }  // namespace
 
-MILLRACE_JSON(StokesLayer, amplitude, phase, frequency_over_viscosity)
+MILLRACE_JSON(StokesLayer, amplitude, phase, frequency_over_viscosity, wavenumber, drift,
+              is_pulsation)
 MILLRACE_JSON(Conversion, factor, mean_matrix, walls_before, uniform, sliding, through,
-              stokes_layers, shift, stored_as)
+              stokes_layers, shift, shift_in_z, stored_as)
 
-Conversion conversion_between(const Case& parent, double time, double first_x, const Case& child) {
-  Conversion conversion = child.initial.scale ? Conversion{}
-                                              : between_drives(parent_at(parent, time, child), time,
-                                                               steady_at(child, 0));
-  meet_walls_phase(parent, time, first_x, child, conversion);
-  if (stays_in_place(parent) && stays_in_place(child))
-    conversion.shift = -std::remainder(first_x, parent.grid.lx);
+Conversion conversion_between(const Case& parent, double time, double first_x, const Case& child,
+                              double first_z) {
+  Conversion conversion =
+      child.initial.scale ? Conversion{} : between_histories(parent, time, child);
+  meet_place_and_walls(parent, time, {first_x, first_z}, child, conversion);
+  meet_pulsation(parent, time, child, conversion);
   return conversion;
 }
 
-Conversion conversion_of_foreign(double first_x, const Case& child) {
-  if (stays_in_place(child)) return {.shift = -std::remainder(first_x, child.grid.lx)};
-  if (!has_wall_wave(child)) return {};
-  const double wavenumber = child.walls.oscillation->wavenumber;
-  return {.shift = shift_onto_wave(-wavenumber * first_x, wavenumber)};
+Conversion conversion_of_foreign(double first_x, double first_z, const Case& child) {
+  Conversion conversion;
+  if (!keep_in_place(child, {first_x, first_z}, child, conversion) && has_wall_wave(child)) {
+    const double wavenumber = child.walls.oscillation->wavenumber;
+    conversion.shift = shift_onto_wave(-wavenumber * first_x, wavenumber);
+  }
+  return conversion;
 }
 
 std::vector<std::string> scalar_names(const Case& settings) {
@@ -228,22 +282,24 @@ bool has_wall_wave(const Case& settings) {
 }
 
 bool phase_depends_on_time(const Case& parent, const Case& child) {
-  const auto &before = parent.walls.oscillation, &after = child.walls.oscillation;
-  return (has_wall_wave(parent) && has_wall_wave(child)) ||
-         (before && after && before->wavenumber == 0 && after->wavenumber == 0);
+  return walls_oscillate_alike(parent, child) || share_pulsation(parent, child);
 }
 
 bool factor_depends_on_time(const Case& parent, const Case& child) {
-  const auto& pulsation = drives_of(parent).pulsation;
-  const bool changes = drive_changes_within(parent, 0, INFINITY) ||
-                       (pulsation && pulsation != drives_of(child).pulsation);
+  const bool changes =
+      has_changing_drive(share_pulsation(parent, child) ? without_pulsation(parent) : parent);
   if (changes && !child.initial.scale) return true;
   const bool goes_by_convection = !child.initial.scale &&
                                   drive_of(parent, child).strongest() == InPlane{} &&
                                   drive_of(child, parent).strongest() == InPlane{};
   return goes_by_convection &&
-         std::ranges::any_of(parent.scalars, [](const ScalarSettings& scalar) {
-           return scalar.buoyancy != 0 && scalar.has_unsteady_walls();
+         std::ranges::any_of(parent.scalars, [&](const ScalarSettings& scalar) {
+           const auto feeds_unevenly = [&](const terms::MappedForce& force) {
+             return force.scalar == scalar.name && force.factor.varies();
+           };
+           return scalar.buoyancy != 0 &&
+                  (scalar.has_unsteady_walls() ||
+                   std::ranges::any_of(terms::Forces::of(parent), feeds_unevenly));
          });
 }
 
@@ -255,6 +311,8 @@ bool is_held_to_flow_rate(const Case& child) {
 Conversion within_flow_rate(Conversion conversion, double bulk, const Grid& from,
                             const Case& child) {
   constexpr double kMostExcess = 1.25;  // more than a turbulent flow misses its expected speed by
+  for (const StokesLayer& layer : conversion.stokes_layers)
+    if (layer.is_pulsation) bulk += layer.amplitude * portable::sin(layer.phase);
   const double wanted = through_flow(child)[0];
   const double excess = (bulk + conversion.through[0]) / wanted;
   const double share = (wanted - conversion.through[0]) / bulk;
@@ -270,7 +328,8 @@ Conversion within_flow_rate(Conversion conversion, double bulk, const Grid& from
     for (double& entry : conversion.mean_matrix[n]) entry *= share;
   }
   conversion.factor *= share;
-  if (!conversion.stokes_layers.empty()) conversion.stokes_layers.front().amplitude *= share;
+  for (std::size_t n = 0; n < conversion.stokes_layers.size(); n += 2)
+    conversion.stokes_layers[n].amplitude *= share;
   return conversion;
 }
 

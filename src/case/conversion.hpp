@@ -3,17 +3,9 @@
 
 #include <map>
 
-#include "case/case.hpp"
+#include "case/phase_layers.hpp"
 
 namespace millrace::inline cases {
-
-// The laminar w over walls that oscillate as a whole, with w = amplitude sin(phase) on them.
-struct StokesLayer {
-  double amplitude = 0;
-  double phase = 0;
-  double frequency_over_viscosity = 0;
-  bool operator==(const StokesLayer&) const = default;
-};
 
 // With U the stored (u, w) in the walls' frame and M the mean of its plane, the start is
 //
@@ -26,8 +18,9 @@ struct Conversion {
   std::array<InPlane, 2> mean_matrix{};  // by rows
   InPlane walls_before{};
   InPlane uniform{}, sliding{}, through{};
-  std::vector<StokesLayer> stokes_layers;
-  double shift = 0;  // the start has at x what the stored cells have this far beyond x
+  std::vector<StokesLayer> stokes_layers;  // in pairs: the parent's, undone, and the child's
+  double shift = 0;       // the start has at x what the stored cells have this far beyond x
+  double shift_in_z = 0;  // likewise
   std::map<std::string, std::string> stored_as;  // the arrays that have another name there
 
   bool is_reversed() const { return factor < 0; }
@@ -40,12 +33,14 @@ struct Conversion {
 
 MILLRACE_HAS_JSON(Conversion);
 
-// For a field of `parent` at `time`, whose first cell begins at `first_x` in the walls' frame. With
-// an initial.scale, which is applied afterwards, it only brings the field into the walls' phase.
-Conversion conversion_between(const Case& parent, double time, double first_x, const Case& child);
+// For a field of `parent` at `time`, whose first cell begins at `first_x` and `first_z` in the
+// walls' frame. With an initial.scale, which is applied afterwards, it only brings the field into
+// its place and phase.
+Conversion conversion_between(const Case& parent, double time, double first_x, const Case& child,
+                              double first_z = 0);
 
 // For a field of which nothing else is known. It is taken to be of the child's own time 0.
-Conversion conversion_of_foreign(double first_x, const Case& child);
+Conversion conversion_of_foreign(double first_x, double first_z, const Case& child);
 
 std::vector<std::string> scalar_names(const Case& settings);
 

@@ -1,17 +1,15 @@
 #include "case/drives.hpp"
 
 #include <algorithm>
-#include <numbers>
 
 #include "base/json.hpp"
 #include "base/portable_math.hpp"
+#include "case/extremes.hpp"
 #include "case/scales.hpp"
-#include "case/terms/forces.hpp"
+#include "case/timetables.hpp"
 
 namespace millrace::inline cases {
 namespace {
-
-double frequency_of(const Pulsation& pulsation) { return 2 * std::numbers::pi / pulsation.period; }
 
 double first_drive(const FlowSettings& flow) {
   return flow.bulk_velocity.value_or(flow.pressure_gradient.value_or(0));
@@ -21,7 +19,7 @@ double drive_at(const Case& settings, double time) {
   const Drives& drives = drives_of(settings);
   double drive = drives.along_x ? drives.along_x->at(time) : first_drive(settings.flow);
   if (const auto& pulsation = drives.pulsation)
-    drive += pulsation->amplitude * portable::sin(frequency_of(*pulsation) * time);
+    drive += pulsation->amplitude * portable::sin(pulsation->frequency() * time);
   return drive;
 }
 
@@ -29,54 +27,28 @@ InPlane velocity_at(const std::optional<VelocityInTime>& lines, InPlane steady, 
   return lines ? InPlane{(*lines)[0].at(time), (*lines)[1].at(time)} : steady;
 }
 
-bool changes_within(const Drives& drives, double from, double to) {
-  bool changes = false;
-  drives.for_each_line([&](const Polyline& line) { changes |= line.within(from, to).varies(); });
-  return changes;
+bool changes_within(const std::optional<VelocityInTime>& lines, double from, double to) {
+  return lines && ((*lines)[0].within(from, to).varies() || (*lines)[1].within(from, to).varies());
 }
 
-// Rising, from 0.
-std::vector<double> corner_times(const Drives& drives) {
-  std::vector<double> times{0};
-  drives.for_each_line([&](const Polyline& line) {
-    for (const auto [time, value] : line.points()) times.push_back(time);
-  });
-  std::ranges::sort(times);
-  times.erase(std::unique(times.begin(), times.end()), times.end());
-  return times;
-}
-
-// Gives `held` the drives that `settings` has at `time`.
-void hold_drives(const Case& settings, double time, Case& held) {
-  const Drives& drives = drives_of(settings);
+// Gives the members of a case whose timetables were edited their values at time 0, and drops the
+// drives' tables that have become level.
+void renew_first_values(Case& held) {
+  Drives& drives = held.own.edit<Drives>();
   FlowSettings& flow = held.flow;
   if (drives.along_x)
-    (flow.bulk_velocity ? flow.bulk_velocity : flow.pressure_gradient) = drives.along_x->at(time);
-  if (drives.wind) flow.geostrophic_wind = wind_at(settings, time);
-  held.walls.bottom_velocity = wall_velocity_at(settings, 0, time);
-  held.walls.top_velocity = wall_velocity_at(settings, 1, time);
+    (flow.bulk_velocity ? flow.bulk_velocity : flow.pressure_gradient) = drives.along_x->at(0);
+  if (drives.wind) flow.geostrophic_wind = wind_at(held, 0);
+  held.walls.bottom_velocity = wall_velocity_at(held, 0, 0);
+  held.walls.top_velocity = wall_velocity_at(held, 1, 0);
+  const auto unless_level = [](const std::optional<VelocityInTime>& lines) {
+    return changes_within(lines, 0, INFINITY) ? lines : std::nullopt;
+  };
+  drives = {.along_x = drives.along_x && drives.along_x->varies() ? drives.along_x : std::nullopt,
+            .pulsation = drives.pulsation,
+            .wind = unless_level(drives.wind),
+            .walls = {unless_level(drives.walls[0]), unless_level(drives.walls[1])}};
   expect_velocities(held);
-}
-
-Case at_flow_rate(Case steady, double bulk) {
-  steady.flow.pressure_gradient.reset();
-  steady.flow.bulk_velocity = bulk;
-  expect_velocities(steady);
-  return steady;
-}
-
-// The bulk velocity moves towards that of the steady case, by no more than the impulse.
-double bulk_after(double bulk, const Case& steady, double impulse) {
-  return bulk + std::clamp(steady.flow.expected_bulk_velocity - bulk, -impulse, impulse);
-}
-
-// `sign` is 1 for the crest of the pulsation, and -1 for its trough.
-Case pulsed(Case steady, double bulk, const Pulsation& pulsation, double sign) {
-  const double swing = sign * pulsation.amplitude;
-  if (!steady.flow.pressure_gradient) return at_flow_rate(std::move(steady), bulk + swing);
-  *steady.flow.pressure_gradient += swing;
-  expect_velocities(steady);
-  return at_flow_rate(steady, bulk_after(bulk, steady, std::abs(swing) / frequency_of(pulsation)));
 }
 
 }  // namespace
@@ -99,7 +71,7 @@ terms::Traits Drives::traits(const Case& settings) {
 
 terms::Limits Drives::limits(const Case& settings) {
   const auto& pulsation = drives_of(settings).pulsation;
-  return {.drive_frequency = pulsation ? frequency_of(*pulsation) : 0};
+  return {.drive_frequency = pulsation ? pulsation->frequency() : 0};
 }
 
 double bulk_velocity_at(const Case& settings, double time) { return drive_at(settings, time); }
@@ -136,15 +108,21 @@ double greatest_friction_velocity(const Case& settings) {
   return std::max(settings.flow.expected_friction_velocity, drives_of(settings).greatest_friction);
 }
 
+bool has_changing_drive(const Case& settings) {
+  return Drives::acts(settings) || terms::Forces::push_changes(settings);
+}
+
 bool drive_changes_within(const Case& settings, double from, double to) {
-  return changes_within(drives_of(settings), from, to) ||
-         std::ranges::any_of(terms::Forces::of(settings), [&](const terms::MappedForce& force) {
-           return force.factor.within(from, to).varies();
-         });
+  bool changes = false;
+  for_each_table(settings, [&](auto /*key*/, const Polyline& table) {
+    changes |= table.varies() && table.within(from, to).varies();
+  });
+  return changes;
 }
 
 bool walls_change_within(const Case& settings, double from, double to) {
-  return changes_within({.walls = drives_of(settings).walls}, from, to);
+  const auto& [bottom, top] = drives_of(settings).walls;
+  return changes_within(bottom, from, to) || changes_within(top, from, to);
 }
 
 double mean_added_force(const Case& settings, double from, double to) {
@@ -154,7 +132,7 @@ double mean_added_force(const Case& settings, double from, double to) {
     return (drive_at(settings, to) - drive_at(settings, from)) / (to - from);
   double force = drives.along_x ? drives.along_x->mean(from, to) - first_drive(settings.flow) : 0;
   if (const auto& pulsation = drives.pulsation) {
-    const double frequency = frequency_of(*pulsation), half = frequency * (to - from) / 2;
+    const double frequency = pulsation->frequency(), half = frequency * (to - from) / 2;
     force +=
         pulsation->amplitude * portable::sin(frequency * from + half) * portable::sin(half) / half;
   }
@@ -167,40 +145,28 @@ double added_force(const Case& settings, double time, double dt, double node) {
   return (early + late) / 2 + (late - early) * (2 * node - 1);
 }
 
-Case steady_at(Case settings, double time) {
-  if (!Drives::acts(settings)) return settings;
+Case held_within(const Case& settings, double from, double to) {
   Case held = settings;
-  held.own.edit<Drives>() = {};
-  hold_drives(settings, time, held);
+  if (!drive_changes_within(settings, 0, INFINITY)) return held;
+  for_each_table(held, [&](auto /*key*/, Polyline& table) { table = table.within(from, to); });
+  renew_first_values(held);
+  expect_extremes(extremes_of(held), held);
   return held;
 }
 
-// A flow lags a gradient, so a short gust leaves it far slower than a lasting one would.
-std::vector<Case> extremes_of(const Case& settings) {
-  const Drives& drives = drives_of(settings);
-  const bool lags = drives.along_x && !settings.flow.bulk_velocity && !drives.wind;
-  Case steady = steady_at(settings, 0);
-  std::vector<double> times = corner_times(drives);
-  if (lags) times.push_back(INFINITY);
-  std::vector<Case> extremes;
-  double bulk = steady.flow.expected_bulk_velocity, before = 0;
-  for (const double time : times) {
-    const double force_before = std::abs(first_drive(steady.flow));
-    hold_drives(settings, time, steady);
-    if (lags && time > 0 && std::isfinite(time)) {
-      const double friction = at_flow_rate(steady, bulk).flow.expected_friction_velocity;
-      const double force = (force_before + std::abs(first_drive(steady.flow))) / 2;
-      bulk = bulk_after(bulk, steady, std::abs(force - friction * friction) * (time - before));
-      extremes.push_back(at_flow_rate(steady, bulk));
-    } else {
-      bulk = steady.flow.expected_bulk_velocity;
-      extremes.push_back(steady);
-    }
-    before = time;
-    for (const double sign : {-1, 1})
-      if (drives.pulsation) extremes.push_back(pulsed(steady, bulk, *drives.pulsation, sign));
-  }
-  return extremes;
+Case steady_at(const Case& settings, double time) {
+  Case held = driven_as_at(settings, time);
+  for_each_table(held, [&](auto /*key*/, Polyline& table) { table = table.at(time); });
+  return held;
+}
+
+Case driven_as_at(const Case& settings, double time) {
+  Case held = settings;
+  if (!has_changing_drive(settings)) return held;
+  held.own.edit<Drives>().pulsation.reset();
+  for_each_driving_table(held, [&](auto /*key*/, Polyline& table) { table = table.at(time); });
+  renew_first_values(held);
+  return held;
 }
 
 }  // namespace millrace::inline cases

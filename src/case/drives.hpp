@@ -1,6 +1,7 @@
 // What drives a flow at any time. The members of Case hold each drive's value at time 0.
 #pragma once
 
+#include <numbers>
 #include <optional>
 
 #include "case/case.hpp"
@@ -12,6 +13,8 @@ namespace millrace::inline cases {
 struct Pulsation {
   double amplitude = 0;
   double period = 1;
+
+  double frequency() const { return 2 * std::numbers::pi / period; }
   bool operator==(const Pulsation&) const = default;
 };
 
@@ -30,19 +33,15 @@ struct Drives {
   // every drive is steady.
   double greatest_speed = 0;
   double greatest_friction = 0;
+  // Of the Extreme that has that speed.
+  double strongest_time = 0;
+  std::optional<double> strongest_flow_rate;
   bool operator==(const Drives&) const = default;
 
   // As for a term, in case/terms/term.hpp. It acts if any drive changes.
   static bool acts(const Case& settings);
   static terms::Traits traits(const Case& settings);
   static terms::Limits limits(const Case& settings);
-
-  void for_each_line(const auto& visit) const {
-    if (along_x) visit(*along_x);
-    for (const auto* velocity : {&wind, &walls.front(), &walls.back()})
-      if (*velocity)
-        for (const Polyline& line : **velocity) visit(line);
-  }
 };
 
 inline const Drives& drives_of(const Case& settings) { return settings.own.of<Drives>(); }
@@ -57,8 +56,9 @@ InPlane wall_velocity_at(const Case& settings, std::size_t side, double time);
 InPlane wall_shift_at(const Case& settings, std::size_t side, double time);
 double greatest_friction_velocity(const Case& settings);  // that is expected
 
-// Whether any pairs of time and value make a drive, a wall's velocity or a force change between two
-// times.
+// Whether it pulsates, or any timetable that moves the fluid varies.
+bool has_changing_drive(const Case& settings);
+// Whether any timetable, those of the scalars included, changes between two times.
 bool drive_changes_within(const Case& settings, double from, double to);
 bool walls_change_within(const Case& settings, double from, double to);
 
@@ -69,10 +69,14 @@ double mean_added_force(const Case& settings, double from, double to);
 // the step's mean, so any scheme of second order gives the exact impulse, even across a jump.
 double added_force(const Case& settings, double time, double dt, double node);
 
-// The case with every drive held at its value at `time`, and without the pulsation.
-Case steady_at(Case settings, double time);
-
-// Steady cases that stand for the extremes through which a changing one is expected to pass.
-std::vector<Case> extremes_of(const Case& settings);
+// These give a case whose time 0 stands for another time, with its expected speeds renewed. Ask
+// them whatever case/scales.hpp answers for time 0, but nothing on which a job's saved sums depend.
+//
+// With every timetable cut down to the span, and level outside it.
+Case held_within(const Case& settings, double from, double to);
+// With each held at its value at `time`, and without the pulsation.
+Case steady_at(const Case& settings, double time);
+// Likewise, but the timetables that only feed scalars stay as they are.
+Case driven_as_at(const Case& settings, double time);
 
 }  // namespace millrace::inline cases

@@ -5,6 +5,7 @@
 #include <numbers>
 
 #include "case/drives.hpp"
+#include "case/extremes.hpp"
 #include "case/relief.hpp"
 #include "case/scales.hpp"
 #include "case/step_size.hpp"
@@ -108,11 +109,8 @@ Peaks turbulent_peaks(const Case& settings) {
 }  // namespace
 
 double expected_dt(const Case& settings) {
-  if (Drives::acts(settings)) {
-    const std::vector<Case> extremes = extremes_of(settings);
-    return std::min(StepSize(settings).longest(),
-                    expected_dt(*std::ranges::max_element(extremes, {}, usual_speed)));
-  }
+  if (has_changing_drive(settings))
+    return std::min(StepSize(settings).longest(), expected_dt(strongest_flow(settings)));
   Peaks peaks = stays_laminar(settings) ? laminar_peaks(settings) : turbulent_peaks(settings);
   const double plumes =
       2 * convective_speed(settings) * (1 / settings.grid.dx() + 1 / settings.grid.dz());

@@ -4,6 +4,7 @@
 #include <regex>
 
 #include "base/error.hpp"
+#include "case/extremes.hpp"
 #include "case/key_rows.hpp"
 #include "case/scales.hpp"
 #include "case/terms/forces.hpp"
@@ -145,19 +146,12 @@ void require_viscosity_where_walls_act(const Section& section, const Case& c) {
 
 // The frame has one speed. It suits the strongest flow, as far as it can while it stays between the
 // walls' speeds and the bulk's at all times, where it is never less accurate than a grid at rest.
-double frame_for_extremes(const Section& section, const std::vector<Case>& extremes) {
-  double low = -INFINITY, high = INFINITY;
-  for (const Case& steady : extremes) {
-    const double walls = mean_wall_velocity(steady)[0], sliding = sliding_velocity(steady)[0];
-    const auto [least, most] =
-        std::minmax({walls - sliding, walls + sliding, steady.flow.expected_bulk_velocity});
-    low = std::max(low, least);
-    high = std::min(high, most);
-  }
-  const auto spread_of = [](const Case& steady) { return std::abs(stirring_speed(steady)); };
-  const Case& strongest = *std::ranges::max_element(extremes, {}, spread_of);
-  if (low <= high) return std::clamp(automatic_frame(strongest), low, high);
-  if (const double spread = spread_of(strongest);
+double frame_for_extremes(const Section& section, const std::vector<Extreme>& extremes) {
+  const double low = std::ranges::max(extremes, {}, &Extreme::slowest).slowest;
+  const double high = std::ranges::min(extremes, {}, &Extreme::fastest).fastest;
+  const Extreme strongest = std::ranges::max(extremes, {}, &Extreme::stirring);
+  if (low <= high) return std::clamp(strongest.frame, low, high);
+  if (const double spread = strongest.stirring;
       spread > 0 && (low - high) / 2 > kFarthestFrame * spread)
     section.reject(fmt::format(
         "has a drive that the grid cannot follow: the grid moves at one speed, but the walls "
@@ -165,14 +159,6 @@ double frame_for_extremes(const Section& section, const std::vector<Case>& extre
         "the flow as the walls see it, or set frame_velocity to accept the grid's errors",
         high, low, spread));
   return (low + high) / 2;
-}
-
-void expect_extremes(const std::vector<Case>& extremes, Drives& drives) {
-  for (const Case& steady : extremes) {
-    drives.greatest_speed = std::max(drives.greatest_speed, usual_speed(steady));
-    drives.greatest_friction =
-        std::max(drives.greatest_friction, steady.flow.expected_friction_velocity);
-  }
 }
 
 void complete_flow(const Section& section, Case& c) {
@@ -185,8 +171,8 @@ void complete_flow(const Section& section, Case& c) {
   }
   require_viscosity_where_walls_act(section, c);
   expect_velocities(c);
-  const std::vector<Case> extremes = Drives::acts(c) ? extremes_of(c) : std::vector<Case>();
-  if (!extremes.empty()) expect_extremes(extremes, c.own.edit<Drives>());
+  const std::vector<Extreme> extremes = extremes_of(c);
+  expect_extremes(extremes, c);
   if (const auto frame = section.find("frame_velocity"); !frame || frame->is("auto"))
     flow.frame_velocity =
         extremes.empty() ? automatic_frame(c) : frame_for_extremes(section, extremes);
@@ -265,7 +251,8 @@ KeyTable flow_table() {
               {"frame_velocity", {SETTING(flow.frame_velocity)}, read_frame},
           },
       .derived = {SETTING(flow.expected_bulk_velocity), SETTING(flow.expected_friction_velocity),
-                  DRIVE_SETTING(flow, greatest_speed), DRIVE_SETTING(flow, greatest_friction)},
+                  DRIVE_SETTING(flow, greatest_speed), DRIVE_SETTING(flow, greatest_friction),
+                  DRIVE_SETTING(flow, strongest_time), DRIVE_SETTING(flow, strongest_flow_rate)},
       .complete = complete_flow};
 }
 

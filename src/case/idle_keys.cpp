@@ -4,8 +4,10 @@
 #include <limits>
 
 #include "base/error.hpp"
+#include "case/expected_dt.hpp"
 #include "case/scales.hpp"
-#include "case/terms/forces.hpp"
+#include "case/terms/turbines.hpp"
+#include "case/timetables.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -30,9 +32,50 @@ void require_before_end(std::string_view what, std::string_view key, std::option
         what, *time, end, key, earliest);
 }
 
+double expected_end(const Case& settings) {
+  const double end = end_of(settings.time);
+  return std::isfinite(end) ? end : expected_steps(settings) * expected_dt(settings);
+}
+
+// A sentence for each timetable that keeps its first value until `time`.
+std::vector<std::string> tables_idle_until(double time, double end, const Case& settings) {
+  std::vector<std::string> sentences;
+  for_each_table(settings, [&](std::string_view key, const Polyline& table) {
+    const auto last_level = std::ranges::adjacent_find(
+        table.points(), std::not_equal_to(), [](Polyline::Point point) { return point[1]; });
+    if (table.varies() && (*last_level)[0] >= time)
+      sentences.push_back(fmt::format(
+          "{} would begin to change at time {:g}, but the job ends at about time {:.4g}", key,
+          (*last_level)[0], end));
+  });
+  sentences.erase(std::unique(sentences.begin(), sentences.end()), sentences.end());
+  return sentences;
+}
+
+// No trial or spin-up is so much shorter than its case, so such times are by another clock.
+void require_tables_in_job_time(const Case& settings) {
+  constexpr double kMostEnds = 1000, kLongRun = 1e5;
+  const double end = expected_end(settings);
+  const auto idle = tables_idle_until(std::max(kMostEnds * end, kLongRun), end, settings);
+  if (!idle.empty())
+    fail<BadInput>("{}; count its times from the job's start, in the case's units, or end later",
+                   idle.front());
+}
+
 }  // namespace
 
+std::vector<std::string> late_table_warnings(const Case& settings) {
+  const double end = expected_end(settings);
+  return tables_idle_until(end, end, settings);
+}
+
 void require_no_idle_keys(const Case& settings) {
+  require_tables_in_job_time(settings);
+  if (settings.own.of<terms::Turbines::Settings>().overrun_box)
+    fail<BadInput>(
+        "turbines.spacing makes a farm larger than the box of {:g} by {:g}; give it in the box's "
+        "units, not in diameters, or enlarge grid.size",
+        settings.grid.lx, settings.grid.lz);
   require_before_end("the statistics", "statistics.start_time", settings.statistics.start_time,
                      settings);
   require_no_idle_output(settings, {});

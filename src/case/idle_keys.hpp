@@ -9,6 +9,10 @@ namespace millrace::inline cases {
 // Each throws BadInput.
 void require_no_idle_keys(const Case& settings);
 
+// A sentence for each timetable that first changes after the end. The job may yet be extended to
+// it.
+std::vector<std::string> late_table_warnings(const Case& settings);
+
 // For a job that is amended: only the output that it did not have `before`.
 void require_no_idle_output(const Case& settings, const OutputSettings& before);
 

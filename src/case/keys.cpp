@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "case/case_file.hpp"
 #include "case/expected_dt.hpp"
+#include "case/extremes.hpp"
 #include "case/key_rows.hpp"
 #include "case/natural_faces.hpp"
 #include "case/precision.hpp"
@@ -136,7 +137,8 @@ void complete_initial(const Section& section, Case& c) {
 
 bool has_random_start(const Case& c) {
   const bool smooth = c.initial.kind == StartKind::laminar || c.initial.kind == StartKind::rest;
-  return c.initial.is_stored() || (!smooth && stirring_speed(c) != 0) ||
+  return c.initial.is_stored() ||
+         (!smooth && (stirring_speed(c) != 0 || stirring_speed(strongest_flow(c)) != 0)) ||
          std::ranges::any_of(c.scalars, [](const ScalarSettings& s) { return s.noise != 0; });
 }
 

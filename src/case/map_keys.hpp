@@ -12,6 +12,8 @@ namespace millrace::inline cases {
 
 using NamedMaps = std::map<std::string, CellMap>;
 
+inline constexpr std::size_t kMostForces = 16;
+
 // The datasets that the file of each table may have.
 inline constexpr std::array<std::string_view, 6> kMapsOfForces{
     "force_x", "force_y", "force_z", "source", "linear_drag", "quadratic_drag"};
@@ -21,8 +23,13 @@ inline constexpr std::array<std::string_view, 1> kMapsOfSurface{"height"};
 using MapReader =
     std::function<NamedMaps(const std::string& path, std::span<const std::string_view> names)>;
 
-// `text`, with `data` in each table that lacks that of its `path`. Throws BadInput.
+// `text`, with `data` in each table that lacks that of its `path`, or has it from other cells.
+// Throws BadInput.
 std::string with_maps(std::string text, std::string_view file_name, const MapReader& read);
+
+// As a MapReader, but from the `data` in such a text. Empty if it has none of that file.
+NamedMaps maps_held_in(std::string_view text, const std::string& path,
+                       std::span<const std::string_view> names);
 
 // Those of such a table, which are some of `names` and fit the grid. Throws BadInput.
 NamedMaps maps_of(const Section& section, std::span<const std::string_view> names,

@@ -9,6 +9,7 @@
 #include "case/bisection.hpp"
 #include "case/drives.hpp"
 #include "case/scales.hpp"
+#include "case/terms/forces.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -24,31 +25,41 @@ constexpr double kHasteUnderFlowRate = 8;
 
 using Complex = std::complex<double>;  // u + i w
 
-// That whose steady flow has the bulk velocity of `time`. The bulk gains the true gradient, less
-// that one. The implicit steps shorten towards `time`, since the flow forgets.
-double gradient_reached(const Case& settings, double time) {
-  constexpr int kSteps = 400;
+// The mean push whose steady flow has the bulk velocity of `time`. The bulk gains the true push,
+// less the walls' stress and the drags. The implicit steps shorten towards `time`, since the flow
+// forgets.
+double push_reached(const Case& settings, double time) {
+  using terms::Forces;
+  constexpr int kSteps = 400, kHalvings = 30;
   constexpr double kShareOfRest = 0.03;
-  Case steady = steady_at(settings, 0);
-  const double first = *steady.flow.pressure_gradient;
-  const auto bulk_of = [&](double gradient) {
-    steady.flow.pressure_gradient = gradient;
-    return std::copysign(unturned_speed(steady), gradient);
+  const auto bulk_of = [&](double stress) {
+    return std::copysign(speed_under_stress(settings, std::abs(stress)), stress);
   };
-  double reached = first, now = 0;
-  for (int step = 0; step < kSteps; ++step) {
-    const double dt = kShareOfRest * (time - now), bulk = bulk_of(reached);
-    const double force = first + mean_added_force(settings, now, now + dt);
-    reached = root_between(std::min(reached, force), std::max(reached, force),
-                           [&](double next) { return bulk_of(next) - bulk - dt * (force - next); });
+  const double first = mean_push(settings)[0], of_turbines = drag_of_turbines(settings);
+  double stress = std::copysign(stress_under_push(settings, first), first), now = 0;
+  Resistance resistance = resistance_of(settings);
+  for (int step = 0; step < kSteps && time > 0; ++step) {
+    const double dt = kShareOfRest * (time - now), bulk = bulk_of(stress);
+    const auto mapped = [&](Forces::Kind kind) {
+      return Forces::mean(settings, kind, now, now + dt);
+    };
+    const double push = *settings.flow.pressure_gradient +
+                        mean_added_force(settings, now, now + dt) + mapped(Forces::kAlongX);
+    resistance = {mapped(Forces::kLinearDrag), of_turbines + mapped(Forces::kQuadraticDrag)};
+    const auto excess = [&](double next) {
+      const double speed = bulk_of(next);
+      return speed - bulk - dt * (push - next - resistance.at(speed));
+    };
+    const auto [low, high] = std::minmax({stress, push - resistance.at(bulk)});
+    stress = root_between(low, high, excess, kHalvings);
     now += dt;
   }
-  return reached;
+  return stress + resistance.at(bulk_of(stress));
 }
 
 double drive_reached(const Case& settings, double time) {
   return settings.flow.bulk_velocity ? bulk_velocity_at(settings, time)
-                                     : gradient_reached(settings, time);
+                                     : push_reached(settings, time);
 }
 
 // Z - V at `time`, where V is that velocity, and dZ/dt = -rate (Z - V).
@@ -102,18 +113,23 @@ void lag_walls_and_wind(const Drives& drives, double time, Case& steady) {
 }  // namespace
 
 Case flow_reached_at(const Case& settings, double time) {
-  Case steady = steady_at(settings, time);
+  Case steady = driven_as_at(settings, time);
   const Drives& drives = drives_of(settings);
   if (drives.wind || drives.walls[0] || drives.walls[1]) lag_walls_and_wind(drives, time, steady);
-  if (drives.wind || (!drives.along_x && !drives.pulsation)) return steady;
+  if (settings.flow.geostrophic_wind ||
+      (!drives.along_x && !drives.pulsation && !terms::Forces::push_changes(settings)))
+    return steady;
   double reached = drive_reached(without_pulsation(settings), time);
   if (drives.pulsation && reached != 0)
     reached *= std::max(drive_reached(settings, time) / reached, kLeastOfPulsation);
   FlowSettings& flow = steady.flow;
-  double& drive = flow.bulk_velocity ? *flow.bulk_velocity : *flow.pressure_gradient;
+  const double drive = flow.bulk_velocity.value_or(mean_push(steady)[0]);
   // Without a drive there is no speed to scale by, and a flow that dies away is left as it is.
   if (drive == 0 || std::abs(reached - drive) <= kCaughtUp * std::abs(drive)) return steady;
-  drive = reached;
+  if (flow.bulk_velocity)
+    flow.bulk_velocity = reached;
+  else
+    *flow.pressure_gradient += reached - drive;
   expect_velocities(steady);
   return steady;
 }

@@ -5,7 +5,7 @@
 
 namespace millrace::inline cases {
 
-// The steady case that has the speed which the flow of `settings` is expected to have at `time`.
+// As driven_as_at, but with the drive that gives the speed which the flow is expected to have then.
 Case flow_reached_at(const Case& settings, double time);
 Case without_pulsation(Case settings);
 

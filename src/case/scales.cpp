@@ -12,6 +12,7 @@
 #include "case/terms/forces.hpp"
 #include "case/terms/traits.hpp"
 #include "case/terms/turbines.hpp"
+#include "case/timetables.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -50,20 +51,12 @@ double share_over_ground(const Case& settings, double bulk, double friction) {
          std::clamp(1 - deficit * friction / (bulk * height_of(settings.grid)), kLeastShare, 1.0);
 }
 
-// Their thrust for each unit of volume, over the bulk velocity's square, by momentum theory.
-double drag_of_turbines(const Case& settings) {
-  double thrust = 0;
-  for (const terms::Turbine& turbine : terms::Turbines::of(settings)) {
-    const double along = portable::cos(turbine.yaw * std::numbers::pi / 180);
-    thrust += along * turbine.thrust(along * 4 / (4 + turbine.thrust_coefficient));
-  }
-  return thrust > 0 ? thrust / (settings.grid.lx * height_of(settings.grid) * settings.grid.lz) : 0;
-}
-
-// The pressure gradient, and what the maps of forces add to it.
-double mean_push(const Case& settings) {
-  const double mapped = terms::Forces::sizes(settings, terms::Forces::kAlongX).first_mean;
-  return mapped != 0 ? *settings.flow.pressure_gradient + mapped : *settings.flow.pressure_gradient;
+// The bulk velocity along a push, past the walls. Rotation about y turns the flow across it.
+double speed_along(const Case& settings, double push) {
+  if (push == 0) return push;
+  const double speed = speed_under_stress(settings, stress_under_push(settings, push));
+  const double turn = speed * (2 * std::abs(settings.flow.rotation[1])) / push;
+  return std::copysign(speed / (1 + turn * turn), push);
 }
 
 // Whose square is their work over a half-height, or else the pressure that balances them.
@@ -73,6 +66,17 @@ double speed_of_mapped_forces(const Case& settings) {
   for (const Forces::Kind kind : {Forces::kAlongX, Forces::kAlongY, Forces::kAlongZ})
     force += Forces::sizes(settings, kind).mean_size;
   return std::sqrt(force);
+}
+
+// The pressure balances a force that varies only along its own direction, but for its mean.
+bool has_shearing_force(const Case& settings) {
+  for (const terms::MappedForce& force : terms::Forces::of(settings))
+    for (std::size_t kind = 0; const auto own_axis : {&Box::x, &Box::y, &Box::z})
+      if (const auto found = force.maps.find(std::string(kMapsOfForces.at(kind++)));
+          found != force.maps.end() &&
+          found->second.period().size() > (found->second.period().*own_axis).size())
+        return true;
+  return false;
 }
 
 // Whether the scalar may at some time put light fluid under heavy.
@@ -162,22 +166,46 @@ InPlane through_flow(const Case& settings) {
   return {outer[0] - walls[0], outer[1] - walls[1]};
 }
 
-double unturned_speed(const Case& settings) {
-  const auto speed_under = [&](double stress) {
-    const double friction = std::sqrt(stress * fluid_share(settings));
-    const double speed = bulk_velocity_for(friction, settings.flow.viscosity);
-    return speed * share_over_ground(settings, speed, friction);
-  };
+// Their thrust for each unit of volume, over the bulk velocity's square, by momentum theory.
+double drag_of_turbines(const Case& settings) {
+  double thrust = 0;
+  for (const terms::Turbine& turbine : terms::Turbines::of(settings)) {
+    const double along = portable::cos(turbine.yaw * std::numbers::pi / 180);
+    thrust += along * turbine.thrust(along * 4 / (4 + turbine.thrust_coefficient));
+  }
+  return thrust > 0 ? thrust / (settings.grid.lx * height_of(settings.grid) * settings.grid.lz) : 0;
+}
+
+Resistance resistance_of(const Case& settings) {
   using terms::Forces;
-  const double gradient = std::abs(mean_push(settings));
-  const double damping = Forces::sizes(settings, Forces::kLinearDrag).first_mean;
-  const double drag =
-      drag_of_turbines(settings) + Forces::sizes(settings, Forces::kQuadraticDrag).first_mean;
-  if (drag == 0 && damping == 0) return speed_under(gradient);
-  return speed_under(root_between(0, gradient, [&](double stress) {
-    const double speed = speed_under(stress);
-    return stress + drag * speed * speed + damping * speed - gradient;
-  }));
+  return {Forces::mean(settings, Forces::kLinearDrag, 0, 0),
+          drag_of_turbines(settings) + Forces::mean(settings, Forces::kQuadraticDrag, 0, 0)};
+}
+
+InPlane mean_push(const Case& settings) {
+  using terms::Forces;
+  return {
+      settings.flow.pressure_gradient.value_or(0) + Forces::mean(settings, Forces::kAlongX, 0, 0),
+      Forces::mean(settings, Forces::kAlongZ, 0, 0)};
+}
+
+double speed_under_stress(const Case& settings, double stress) {
+  const double friction = std::sqrt(stress * fluid_share(settings));
+  const double speed = bulk_velocity_for(friction, settings.flow.viscosity);
+  return speed * share_over_ground(settings, speed, friction);
+}
+
+double stress_under_push(const Case& settings, double push) {
+  const Resistance own = resistance_of(settings);
+  if (own.drag == 0 && own.damping == 0) return std::abs(push);
+  return root_between(0, std::abs(push), [&](double stress) {
+    const double speed = speed_under_stress(settings, stress);
+    return stress + own.drag * speed * speed + own.damping * speed - std::abs(push);
+  });
+}
+
+double unturned_speed(const Case& settings) {
+  return speed_under_stress(settings, stress_under_push(settings, mean_push(settings)[0]));
 }
 
 double span_of_given_values(const ScalarSettings& scalar) {
@@ -192,15 +220,9 @@ double span_of_given_values(const ScalarSettings& scalar) {
 
 double wall_change_rate(const Case& settings, double time) {
   double rate = 0;
-  drives_of(settings).for_each_line(
-      [&](const Polyline& line) { rate = std::max(rate, change_rate(line, time)); });
-  for (const terms::MappedForce& force : terms::Forces::of(settings))
-    rate = std::max(rate, change_rate(force.factor, time));
-  for (const ScalarSettings& scalar : settings.scalars)
-    for (const std::size_t side : {0, 1}) {
-      const auto& value = scalar.values[side];
-      rate = std::max(rate, change_rate(value ? *value : scalar.fluxes[side], time));
-    }
+  for_each_table(settings, [&](auto /*key*/, const Polyline& table) {
+    rate = std::max(rate, change_rate(table, time));
+  });
   return rate;
 }
 
@@ -225,25 +247,27 @@ double convective_speed(const Case& settings) {
   return kShareOfFreeFall * std::sqrt(fall * height_of(settings.grid));
 }
 
-double driven_convection(Case settings, double from, double to) {
-  for (ScalarSettings& scalar : settings.scalars) {
-    scalar = scalar.within(from, to);
+double driven_convection(const Case& settings, double from, double to) {
+  Case held = held_within(settings, from, to);
+  for (ScalarSettings& scalar : held.scalars) {
     scalar.initial.reset();
     scalar.noise = 0;
   }
-  return convective_speed(settings);
+  return convective_speed(held);
 }
 
-double convection_until(Case settings, double time) {
-  for (ScalarSettings& scalar : settings.scalars) scalar = scalar.within(0, time);
-  return convective_speed(settings);
+double convection_until(const Case& settings, double time) {
+  return convective_speed(held_within(settings, 0, time));
 }
 
 double stirring_speed(const Case& settings) {
   const InPlane through = through_flow(settings);
-  return std::copysign(std::max({std::abs(through[0]), std::abs(through[1]),
-                                 norm(sliding_velocity(settings)), convective_speed(settings)}),
-                       through[0]);
+  return std::copysign(
+      std::max({std::abs(through[0]), std::abs(through[1]),
+                std::abs(speed_along(settings, mean_push(settings)[1])),
+                has_shearing_force(settings) ? speed_of_mapped_forces(settings) : 0,
+                norm(sliding_velocity(settings)), convective_speed(settings)}),
+      through[0]);
 }
 
 double usual_speed(const Case& settings) {
@@ -259,6 +283,7 @@ void expect_velocities(Case& settings) {
   FlowSettings& flow = settings.flow;
   const double nu = flow.viscosity;
   const double coriolis = 2 * std::abs(flow.rotation[1]);
+  const InPlane push = mean_push(settings);
   double& friction = flow.expected_friction_velocity;
   if (flow.bulk_velocity || flow.geostrophic_wind) {
     flow.expected_bulk_velocity =
@@ -270,14 +295,10 @@ void expect_velocities(Case& settings) {
     // A laminar Ekman layer's.
     friction = std::max(friction, std::sqrt(speed * std::sqrt(nu * coriolis)));
   } else {
-    const double gradient = mean_push(settings);
-    friction = std::sqrt(std::abs(gradient) * fluid_share(settings));
-    const double speed = unturned_speed(settings);
-    // Rotation about y turns the flow across the gradient.
-    const double turn = gradient != 0 ? speed * coriolis / gradient : 0;
-    flow.expected_bulk_velocity =
-        mean_wall_velocity(settings)[0] + std::copysign(speed / (1 + turn * turn), gradient);
+    friction = std::sqrt(std::abs(push[0]) * fluid_share(settings));
+    flow.expected_bulk_velocity = mean_wall_velocity(settings)[0] + speed_along(settings, push[0]);
   }
+  friction = std::max(friction, std::sqrt(std::abs(push[1]) * fluid_share(settings)));
   if (const double sliding = norm(sliding_velocity(settings)); sliding > 0) {
     friction = std::max(friction, sliding < kLeastTurbulentSliding * nu
                                       ? std::sqrt(nu * sliding)

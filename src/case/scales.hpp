@@ -1,4 +1,5 @@
 // What can be told about a flow from its case alone: what acts on it, and how fast it will be.
+// Whatever names no time has the drive of time 0. For another, see held_within in case/drives.hpp.
 #pragma once
 
 #include <cmath>
@@ -37,7 +38,22 @@ InPlane mean_wall_velocity(const Case& settings);
 InPlane sliding_velocity(const Case& settings);
 // What drives the flow, as seen from the walls: the wind, or else the bulk velocity.
 InPlane through_flow(const Case& settings);
-// The speed past the walls that the case's pressure gradient would give without rotation.
+
+// The drags within the fluid, over its volume.
+struct Resistance {
+  double damping = 0, drag = 0;
+  double at(double speed) const { return (damping + drag * std::abs(speed)) * speed; }
+};
+Resistance resistance_of(const Case& settings);
+// The part of that drag which is not from maps.
+double drag_of_turbines(const Case& settings);
+// The pressure gradient, and what the maps of forces add to it.
+InPlane mean_push(const Case& settings);
+// The speed past the walls at which they take so much of a push.
+double speed_under_stress(const Case& settings, double stress);
+// The part of a push's size that they take, in a steady flow.
+double stress_under_push(const Case& settings, double push);
+// The speed past the walls that the mean push along x would give without rotation.
 double unturned_speed(const Case& settings);
 
 // From the least to the greatest of a scalar's values on the walls and in its initial profile.
@@ -52,9 +68,9 @@ double scalar_spread(const Case& settings, const ScalarSettings& scalar);
 double convective_speed(const Case& settings);
 // The part of that which the walls and sources drive between those times, without the scalars'
 // start.
-double driven_convection(Case settings, double from, double to);
+double driven_convection(const Case& settings, double from, double to);
 // And that which anything up to `time` may have driven.
-double convection_until(Case settings, double time);
+double convection_until(const Case& settings, double time);
 
 // The speed, relative to the walls, that can make turbulence. In a plain channel it is the expected
 // bulk velocity, sign included.

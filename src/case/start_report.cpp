@@ -52,15 +52,26 @@ void tell_of_additions(const Conversion& c, const Case& child, Sentences& change
   tell(c.uniform, "It is moved to the new walls' frame, by adding {}");
   tell(c.sliding, "A straight profile is added, with {} at the upper wall");
   tell(c.through, "A parabola is added, with a mean of {}");
+}
+
+void tell_of_place_and_phase(const Conversion& c, const Case& child, Sentences& changes) {
+  const bool follows_wave =
+      has_wall_wave(child) && std::ranges::all_of(c.stokes_layers, &StokesLayer::is_pulsation);
   if (c.shift != 0)
-    changes.push_back(fmt::format(
-        "It is moved by {:.4g} along x, {}", -c.shift,
-        terms::traits_of(child).is_local ? "into the walls' frame" : "onto the walls' wave"));
-  if (c.stokes_layers.empty()) return;
-  StokesLayer undone = c.stokes_layers.front();
-  undone.amplitude = -undone.amplitude;
-  if (undone != c.stokes_layers.back())
-    changes.emplace_back("Its laminar Stokes layer is exchanged for the new walls' at time 0");
+    changes.push_back(fmt::format("It is moved by {:.4g} along x, {}", -c.shift,
+                                  follows_wave ? "onto the walls' wave" : "into the walls' frame"));
+  if (c.shift_in_z != 0)
+    changes.push_back(
+        fmt::format("It is moved by {:.4g} along z, as its coordinates say", -c.shift_in_z));
+  for (std::size_t n = 0; n + 1 < c.stokes_layers.size(); n += 2) {
+    StokesLayer undone = c.stokes_layers[n];
+    undone.amplitude = -undone.amplitude;
+    if (undone != c.stokes_layers[n + 1])
+      changes.emplace_back(
+          undone.is_pulsation
+              ? "The pulsation's part of its mean profile is exchanged for that of time 0"
+              : "Its laminar Stokes layer is exchanged for the new walls' at time 0");
+  }
 }
 
 void tell_of_grid(const Grid& from, const Grid& to, Sentences& changes) {
@@ -92,6 +103,7 @@ StartReport report_on(const Conversion& conversion, const Grid& from, const Case
   tell_of_speed(conversion, report.changes);
   tell_of_turn(conversion, report.changes);
   tell_of_additions(conversion, child, report.changes);
+  tell_of_place_and_phase(conversion, child, report.changes);
   report.is_converted = !report.changes.empty();
   if (child.initial.scale.value_or(1) != 1)
     report.changes.push_back(

@@ -8,10 +8,10 @@ namespace {
 // A cubic reaches two cells, and staggering and rounding add one.
 constexpr Index kReach = 3;
 
-std::vector<Range> source_ranges(PeriodicAxis from, PeriodicAxis to, Range cells) {
+std::vector<Range> source_ranges(PeriodicAxis from, PeriodicAxis to, Range cells, bool is_exact) {
   if (from.cells == to.cells && copies_to_fill(from, to) == 1) return {cells};
   const auto source = [&](Index cell) {
-    return static_cast<Index>(position_in_source(from, to, static_cast<double>(cell)));
+    return static_cast<Index>(position_in_source(from, to, static_cast<double>(cell), is_exact));
   };
   const Range nodes{source(cells.begin) - kReach, source(cells.end) + kReach};
   if (nodes.size() >= from.cells) return {{0, from.cells}};
@@ -24,9 +24,10 @@ double copies_to_fill(PeriodicAxis from, PeriodicAxis to) {
   return std::max(1.0, std::round(to.length / from.length));
 }
 
-double position_in_source(PeriodicAxis from, PeriodicAxis to, double position) {
+double position_in_source(PeriodicAxis from, PeriodicAxis to, double position, bool is_exact) {
   const double copies = copies_to_fill(from, to);
-  // Identical copies would stay identical for a long time, so each is stretched differently.
+  if (is_exact)
+    return position * (copies * static_cast<double>(from.cells) / static_cast<double>(to.cells));
   const double warp = copies > 1 ? 0.1 : 0;
   const double along = position / static_cast<double>(to.cells);
   return (along + warp * along * (1 - along)) * copies * static_cast<double>(from.cells);
@@ -41,10 +42,11 @@ std::vector<Range> periodic_images(Range cells, Index period) {
   return images;
 }
 
-std::vector<Box> source_cells(const Grid& from, const Grid& to, const Box& block) {
+std::vector<Box> source_cells(const Grid& from, const Grid& to, const Box& block,
+                              ExactRepeats exact) {
   std::vector<Box> boxes;
-  for (const Range z : source_ranges({from.nz, from.lz}, {to.nz, to.lz}, block.z))
-    for (const Range x : source_ranges({from.nx, from.lx}, {to.nx, to.lx}, block.x))
+  for (const Range z : source_ranges({from.nz, from.lz}, {to.nz, to.lz}, block.z, exact.z))
+    for (const Range x : source_ranges({from.nx, from.lx}, {to.nx, to.lx}, block.x, exact.x))
       boxes.push_back({{0, from.ny()}, z, x});
   return boxes;
 }

@@ -7,6 +7,7 @@
 #include "base/bytes.hpp"
 #include "base/dispatch.hpp"
 #include "base/portable_math.hpp"
+#include "case/extremes.hpp"
 #include "case/scales.hpp"
 #include "physics/eddies.hpp"
 #include "physics/laminar_profile.hpp"
@@ -156,6 +157,17 @@ void disturb(const Case& settings, const VelocityOf<Real>& velocity) {
   }
 }
 
+// A drive that is too weak for turbulence at first, but not later, would leave nothing from which
+// that could grow. Then the disturbance is the one for its strongest flow.
+Case flow_to_disturb(const Case& settings) {
+  constexpr double kLeastTurbulentReynolds = 300;
+  if (starts_turbulent(settings)) return settings;
+  const Case strongest = strongest_flow(settings);
+  const double needed = std::max(2 * std::abs(stirring_speed(settings)),
+                                 kLeastTurbulentReynolds * settings.flow.viscosity);
+  return std::abs(stirring_speed(strongest)) > needed ? strongest : settings;
+}
+
 }  // namespace
 
 // The walls' own profile, which is straight or has their layers, and that of the flow between them.
@@ -214,7 +226,8 @@ double fade_at_lid(const Case& settings, double y) {
 
 template <class Real>
 void fill_disturbance(const Case& settings, const VelocityOf<Real>& velocity) {
-  if (starts_with_eddies(settings)) return fill_with_eddies<Real>(settings, velocity);
+  const Case disturbed = flow_to_disturb(settings);
+  if (starts_with_eddies(disturbed)) return fill_with_eddies<Real>(disturbed, velocity);
   const Box& box = velocity[kU].box;
   for (const BasicView<Real>& component : velocity)
     for (Index j = box.y.begin; j < box.y.end; ++j)
@@ -222,7 +235,7 @@ void fill_disturbance(const Case& settings, const VelocityOf<Real>& velocity) {
         std::fill_n(component.line(j, k), box.x.size(), Real{0});
   const StartKind kind = settings.initial.kind;
   if (kind == StartKind::turbulent || kind == StartKind::synthetic)
-    disturb<Real>(settings, velocity);
+    disturb<Real>(disturbed, velocity);
 }
 MILLRACE_IN_BOTH_PRECISIONS(fill_disturbance);
 

@@ -14,7 +14,11 @@ namespace millrace::inline planning {
 namespace {
 
 constexpr double kProcessBytes = 60e6;  // worker and solver, without their arrays
-constexpr double kMoreThanAnyDisk = 1e18;
+
+Index whole_bytes(double bytes) {
+  constexpr double kMoreThanAnyDisk = 1e18;
+  return static_cast<Index>(std::min(bytes, kMoreThanAnyDisk));
+}
 
 // The fragments on each disk, over the size of a shard. Those of a smaller job in a large cluster
 // lie largely on other workers.
@@ -49,22 +53,25 @@ double slowest_machine_factor(Index workers) {
   return std::pow(std::max(workers / kMostUnaffected, 1.0), kPower);
 }
 
+double seconds_per_step(const Case& settings, const Layout& layout, const MachineFigures& machine) {
+  return seconds_of(step_work(settings, layout), machine);
+}
+
 Estimate estimate(const Case& settings, const Layout& layout, const MachineFigures& machine) {
   const StepWork work = step_work(settings, layout);
   const double statistics = statistics_bytes(settings, layout);
   const Box block = layout.block(Rank(0), settings.grid);
   const RecordingWork recording = recording_work(settings, block);
-  Estimate most{.memory_bytes = static_cast<Index>(work.memory_bytes + statistics +
-                                                   recording.memory_bytes + kProcessBytes),
-                .state_bytes = static_cast<Index>(work.state_bytes + statistics),
+  Estimate most{.memory_bytes = whole_bytes(work.memory_bytes + statistics +
+                                            recording.memory_bytes + kProcessBytes),
+                .state_bytes = whole_bytes(work.state_bytes + statistics),
                 .bytes_per_step = static_cast<Index>(work.bytes),
                 .messages_per_step = static_cast<Index>(work.messages),
                 .seconds_per_step = seconds_of(work, machine)};
   const double sent = layout.ranks() > 1 ? fragment_share(layout) * most.state_bytes : 0;
   const double kept = kept_bytes_of_rank(settings, layout, most.state_bytes, most.seconds_per_step);
-  most.save_disk_bytes = (1 + fragment_share(layout)) * most.state_bytes;
-  most.disk_bytes =
-      std::min(2.0 * most.save_disk_bytes + kept / kKeptShareOfDisk, kMoreThanAnyDisk);
+  most.save_disk_bytes = whole_bytes((1 + fragment_share(layout)) * most.state_bytes);
+  most.disk_bytes = whole_bytes(2.0 * most.save_disk_bytes + kept / kKeptShareOfDisk);
   most.seconds_per_last_save = std::max(sent / machine.network_bytes_per_second,
                                         (sent + most.state_bytes) / machine.disk_bytes_per_second);
   most.seconds_per_save =

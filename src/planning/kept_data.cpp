@@ -28,8 +28,8 @@ double records_per_step(const PlaneSettings& plane, double dt) {
   return plane.every_time ? dt / *plane.every_time : 1 / static_cast<double>(plane.every_steps);
 }
 
-double count_records(const PlaneSettings& plane, const Case& settings) {
-  const double dt = expected_dt(settings), last = expected_steps(settings) * dt;
+double count_records(const PlaneSettings& plane, double steps, double dt) {
+  const double last = steps * dt;
   const double span =
       with_rounding(std::min(last, plane.end_time.value_or(last))) - plane.start_time;
   if (span < 0) return 0;
@@ -71,10 +71,10 @@ double recorded_bytes_per_step(const Case& settings, const Box& cells, double ti
 }
 
 double recorded_bytes(const Case& settings, const Box& cells) {
-  const double steps = expected_steps(settings);
+  const double steps = expected_steps(settings), dt = expected_dt(settings);
   double values = steps * probed_values_per_step(settings);
   for (const PlaneSettings& plane : settings.output.planes)
-    values += count_records(plane, settings) * values_kept(plane, settings.grid, cells);
+    values += count_records(plane, steps, dt) * values_kept(plane, settings.grid, cells);
   return sizeof(double) * values;
 }
 
@@ -85,21 +85,20 @@ RecordingWork recording_work(const Case& settings, const Box& cells) {
   const double bytes = recorded_bytes(settings, cells);
   RecordingWork work{.seconds = kSecondsToKeep * bytes / sizeof(double),
                      .memory_bytes = std::min(bytes, kRecordBufferBytes)};
-  const double steps = expected_steps(settings);
+  const double steps = expected_steps(settings), dt = expected_dt(settings);
   double instants = settings.output.probes.empty()
                         ? 0
                         : steps / static_cast<double>(settings.output.probe_every_steps);
   for (const PlaneSettings& plane : settings.output.planes) {
     const double points = points_read(Lattice(plane, settings.grid), cells);
-    const double readings = count_records(plane, settings) * (plane.every_time ? 2 : 1);
+    const double readings = count_records(plane, steps, dt) * (plane.every_time ? 2 : 1);
     instants += readings;
     double of_point = kSecondsOfVariable * static_cast<double>(plane.variables.size());
     for (const std::string& name : plane.derived)
       of_point += name == "q_criterion" ? kSecondsOfQ : kSecondsOfDerived;
     work.seconds += readings * points * of_point;
     // As it is read; and for each record of a step, as it is read ahead, sent and kept.
-    const double copies =
-        plane.every_time ? 1 + 3 * std::ceil(records_per_step(plane, expected_dt(settings))) : 3;
+    const double copies = plane.every_time ? 1 + 3 * std::ceil(records_per_step(plane, dt)) : 3;
     work.memory_bytes += copies * sizeof(double) * points * static_cast<double>(plane.quantities());
   }
   work.seconds +=

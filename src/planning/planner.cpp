@@ -31,7 +31,7 @@ std::optional<double> step_seconds(const Case& settings, Index workers,
                                    const MachineFigures& machine) {
   const std::optional<Layout> layout = choose_layout(settings, workers, machine);
   if (!layout) return std::nullopt;
-  return estimate(settings, *layout, machine).seconds_per_step;
+  return seconds_per_step(settings, *layout, machine);
 }
 
 // A count with few factors allows only flat pencils, so a slightly lower one can be faster.
@@ -117,7 +117,7 @@ std::optional<Layout> choose_layout(const Case& settings, Index workers,
   for (const auto& [in_x, in_z] : shapes_to_try(settings, workers)) {
     for (const PressureMethod method : methods) {
       const Layout layout = Layout::even(settings.grid, in_x, in_z, method, scheme);
-      const double seconds = estimate(settings, layout, machine).seconds_per_step;
+      const double seconds = seconds_per_step(settings, layout, machine);
       if (best && seconds >= least) continue;
       best = layout;
       least = seconds;

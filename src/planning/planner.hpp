@@ -51,6 +51,8 @@ std::optional<Layout> choose_layout(const Case& settings, Index workers,
                                     const MachineFigures& machine);
 
 Estimate estimate(const Case& settings, const Layout& layout, const MachineFigures& machine);
+// That member alone, which is far quicker to find.
+double seconds_per_step(const Case& settings, const Layout& layout, const MachineFigures& machine);
 
 // A step goes at the pace of its slowest machine, and the more there are, the slower that one is.
 // `estimate` leaves this out, since it does not favour one layout over another.
@@ -62,6 +64,8 @@ std::optional<std::string> worker_count_warning(const Case& settings,
 
 // Sentences about a grid too coarse, or a box too small, for the expected Reynolds number.
 std::vector<std::string> resolution_warnings(const Case& settings);
+// Those, and sentences about maps that repeat and timetables that the job does not reach.
+std::vector<std::string> case_warnings(const Case& settings);
 
 MILLRACE_HAS_JSON(MachineFigures);
 MILLRACE_HAS_JSON(Estimate);

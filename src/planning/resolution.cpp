@@ -13,8 +13,9 @@ constexpr double kLongestCell = 15;  // in wall units
 
 // Likewise. Rotation about z makes the friction far more sensitive to dz: at 8, it is up to
 // 16% high (journal/flows.md).
-double widest_cell(const FlowSettings& flow) {
-  const double viscous_time = flow.viscosity / std::pow(flow.expected_friction_velocity, 2);
+double widest_cell(const Case& settings) {
+  const FlowSettings& flow = settings.flow;
+  const double viscous_time = flow.viscosity / std::pow(greatest_friction_velocity(settings), 2);
   return 2 * std::abs(flow.rotation[2]) * viscous_time > 0.003 ? 4 : 8;
 }
 
@@ -49,14 +50,14 @@ std::vector<std::string> resolution_warnings(const Case& settings) {
                       what, value, limit, remedy));
   };
   at_most("dx", plus.dx, kLongestCell, "add cells in x");
-  at_most("dz", plus.dz, widest_cell(settings.flow), "add cells in z");
+  at_most("dz", plus.dz, widest_cell(settings), "add cells in z");
   at_most("the first cell's height", plus.dy_wall, 1.5, "stretch more, or add cells in y");
   // 2.5 Kolmogorov lengths, which at the centre are about 0.8 Re_tau^(1/4) wall units.
   const double tallest = 2 * std::sqrt(std::sqrt(plus.re_tau));
   at_most("the tallest cell", plus.dy_largest, tallest, "stretch less, or add cells in y");
   // A scalar's smallest scale is the velocity's over the root of its Prandtl number.
   const double coarseness = std::max(
-      {plus.dx / kLongestCell, plus.dz / widest_cell(settings.flow), plus.dy_largest / tallest});
+      {plus.dx / kLongestCell, plus.dz / widest_cell(settings), plus.dy_largest / tallest});
   for (const ScalarSettings& scalar : settings.scalars)
     if (const double factor = coarseness * std::sqrt(scalar.prandtl);
         scalar.prandtl > 1 && factor > 1)

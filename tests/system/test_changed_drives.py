@@ -39,4 +39,4 @@ def test_convection_that_lingers_after_its_drive_has_not_converged(tmp_path, end
     millrace("run", path, "--out", tmp_path / "out")
     found = read_summary(tmp_path / "out")["statistics"]
     assert found["turnovers"] > 15
-    assert ("still changing" if end < 1000 else "died away") in found["verdict"]
+    assert ("drive changes" if end < 1000 else "died away") in found["verdict"]

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from cluster import Cluster, millrace, read_rows, write_case
+from test_maps import write
 from test_starts import ONE_STEP
 
 GRID = {"size": [2 * np.pi, 2.0, 3.0], "cells": [32, 24, 12], "stretch": 1.5}
@@ -174,3 +175,63 @@ def test_a_job_may_be_cut_short_of_its_statistics(case, tmp_path):
     tables = {"statistics": {"start_time": 1e3}}
     for time in {"steps": 2}, {"end_time": 1.0}:
         millrace("run", case(**tables, time=time), "--out", tmp_path / "out")
+
+
+LAMINAR = {"flow": {"viscosity": 0.05, "bulk_velocity": 1.0}, "initial": {"kind": "laminar"}}
+
+
+@pytest.mark.parametrize("source", [np.ones((1, 32)), np.eye(32)[:1]], ids=["even", "in_place"])
+@pytest.mark.parametrize("drive", [1.0, -1.0])
+def test_a_flow_with_a_map_goes_on_in_the_phase_of_its_wave(follow, tmp_path, source, drive):
+    def wave(sign):
+        return {**oscillating(period=4.0, wavenumber=sign), "scalars": [{"name": "c"}],
+                "flow": {"viscosity": 0.05, "bulk_velocity": sign},
+                "forces": [{"path": write(tmp_path / "a.h5", source=source)}]}
+
+    # After a quarter of a period, the wave has moved on by 8 cells.
+    before, starts = follow({**LAMINAR, **wave(1.0), "time": {"steps": 1025, "dt": 0.04}},
+                            wave(drive), turn_round=True)
+    in_phase = np.roll(before["w"], -8, axis=2)[..., ::int(drive)]
+    for after in starts:
+        x = after["x"] - drive * before["x_face"][0]
+        wanted = [np.interp(x, after["x"], line, period=2 * np.pi) for line in in_phase[:, 0]]
+        assert after["w"][:, 0] == pytest.approx(np.array(wanted), abs=0.01)
+
+
+@pytest.mark.parametrize("drive", [{"bulk_velocity": 1.0}, {"pressure_gradient": 0.15}])
+def test_a_pulsating_flow_goes_on_in_the_phase_of_time_0(follow, case, tmp_path, drive):
+    flow = {"viscosity": 0.05, **drive, "pulsation": {"amplitude": 0.6, "period": 4.0}}
+    tables = {**LAMINAR, "grid": {**GRID, "cells": [12, 24, 12]}, "flow": flow}
+    millrace("run", case(**tables, time={"steps": 1200, "dt": 0.05}), "--out", tmp_path / "whole")
+    with h5py.File(tmp_path / "whole/final.h5") as file:
+        whole_period = file["u"][:]
+    for start in follow({**tables, "time": {"steps": 1230, "dt": 0.05}}, {})[1]:
+        assert start["u"] == pytest.approx(whole_period, abs=0.01)
+
+
+HILLS = {**LAMINAR, "surface": {"shape": "sinusoid", "height": 0.3, "spacing": [2 * np.pi, 3.0]}}
+
+
+def test_a_flow_over_ground_is_repeated_in_its_place(follow):
+    before, starts = follow(
+        HILLS, {"grid": {**GRID, "size": [4 * np.pi, 2.0, 9.0], "cells": [64, 24, 36]}})
+    for after in starts:
+        assert np.abs(after["u"] - np.tile(before["u"], (1, 3, 2))).max() < 0.02
+
+
+def test_a_foreign_field_over_ground_lies_where_its_coordinates_say(case, tmp_path):
+    def run(name, **tables):
+        millrace("run", case(**{**HILLS, "grid": GRID, **tables}), "--out", tmp_path / name)
+        with h5py.File(tmp_path / name / "final.h5") as file:
+            return {key: file[key][:] for key in "uvwxz"}
+
+    before = run("parent", time=SOME_STEPS)
+    moved = {key: np.roll(before[key], (3, 16), axis=(1, 2)) for key in "uvw"}
+    start = {"kind": "file", "path": write(
+        tmp_path / "moved.h5", **moved, x=before["x"] - np.pi, z=before["z"] - 0.75)}
+    assert np.abs(run("child", time=ONE_STEP, initial=start)["u"] - before["u"]).max() < 0.02
+
+    with h5py.File(start["path"], "a") as file:
+        file["u"].dims[1].label = "northing"
+    assert "lies along northing" in millrace(
+        "run", tmp_path / "case.toml", "--out", tmp_path / "named", status=2).stderr

@@ -10,6 +10,8 @@ from cluster import millrace, read_rows
 from test_packs import extend, results, unpack
 
 GRID = {"size": [6.0, 2.0, 3.0], "cells": [32, 20, 24], "stretch": 0.5}
+FACES = np.tanh(0.5 * np.linspace(-1, 1, 21)) / np.tanh(0.5)
+X, Y, Z = (np.arange(32) + 0.5) * 6 / 32, (FACES[1:] + FACES[:-1]) / 2, (np.arange(24) + 0.5) / 8
 
 
 def write(path, **datasets):
@@ -106,19 +108,84 @@ def test_a_maps_axes_go_by_their_names(case, tmp_path, name, plain, stored, axes
 
 @pytest.mark.parametrize("coordinates, cause", [
     ({"z": -np.arange(8), "x": np.arange(8)}, "z, which does not rise"),
-    ({"y": np.arange(8), "x": np.arange(8)}, "varies along y, which is upwards"),
-    ({"z": np.arange(8), "x": 0.75 * np.arange(8)}, "covers the box along x with 8 values"),
-    ({"z": np.linspace(0, 3, 8), "x": np.arange(8)}, "covers the box along z with 8 values"),
+    ({"y": np.arange(8), "x": np.arange(8)}, "upwards"),
+    ({"z": np.arange(8), "x": 0.75 * np.arange(8)}, "the x of its height has 0 where"),
+    ({"z": np.linspace(0, 3, 8), "x": np.arange(8)}, "the z of its height has 0 where"),
+    ({"z": Z[:8], "x": X[8:16]}, "has 1.59375 where the grid's cell 0 has its centre at x = 0.09"),
+    ({"z": Z[:8] - 1.5, "x": X[:8]}, "taking z modulo 3"),
+    ({"z": Z[:8], "x": 2 * X[:8]}, "which are 0.1875 apart"),
+    ({"z": Z[:8], "x": X[[0, 1, 2, 3, 4, 5, 6, 9]]}, "the grid's cell 7"),
+    ({"lat": 52 + Z[:8], "lon": 4 + X[:8]}, "put the northernmost row first"),
+    ({"time": np.arange(8), "x": X[:8]}, "time"),
 ])
-def test_a_map_is_not_laid_against_its_coordinates(case, tmp_path, coordinates, cause):
+@pytest.mark.parametrize("attached", [True, False])
+def test_a_map_is_not_laid_against_its_coordinates(case, tmp_path, coordinates, cause, attached):
     path = write_labelled(tmp_path / "a.h5", "height", HEIGHTS, **coordinates)
+    if not attached:
+        write(path, height=HEIGHTS, **coordinates)
     assert cause in millrace("plan", case(grid=GRID, surface={"path": path}), status=2).stderr
 
 
-def test_a_misspelt_force_is_not_left_out(case, tmp_path):
-    path = write(tmp_path / "a.h5", force_x=HEIGHTS, forceZ=HEIGHTS)
-    assert "forceZ, which must be named force_z" in millrace(
+@pytest.mark.parametrize("coordinates, cause", [
+    ({"y": np.linspace(-0.95, 0.95, 20)}, "the y of its force_x has -0.95 where"),
+    ({"y": Y + 1}, "from the lower wall at y = -1"),
+    ({"y": Y[3:4], "x": X}, "the y of its force_x is the one place"),
+    ({"height": Y, "x": X}, "lies along height, which is no axis of the box"),
+])
+def test_a_force_is_not_laid_at_other_heights(case, tmp_path, coordinates, cause):
+    values = np.ones([len(axis) for axis in coordinates.values()])
+    path = write_labelled(tmp_path / "a.h5", "force_x", values, **coordinates)
+    assert cause in millrace("plan", case(grid=GRID, forces=[{"path": path}]), status=2).stderr
+
+
+def test_a_map_on_the_cells_centres_is_taken_and_a_tile_is_told_of(case, tmp_path):
+    def plan(x):
+        path = write(tmp_path / "a.h5", force_x=np.ones((20, 24, len(x))), x=np.float32(x),
+                     x_face=x - x[0], y=Y.round(3), z=Z, version=2, author="Ada")
+        done = millrace("plan", case(grid=GRID, forces=[{"path": path}]))
+        return done.stdout + done.stderr
+
+    assert "tile" not in plan(X).replace(str(tmp_path), "")
+    assert "force_x of forces[0] is a tile, and is laid 4 by 1 times" in plan(X[:8])
+
+
+@pytest.mark.parametrize("name", ["forceZ", "drag", "fz", "maps/force_z"])
+def test_a_misnamed_force_is_not_left_out(case, tmp_path, name):
+    path = write(tmp_path / "a.h5", force_x=HEIGHTS, **{name: Y})
+    assert f"it has {name}, which would go unused" in millrace(
         "plan", case(grid=GRID, forces=[{"path": path}]), status=2).stderr
+
+
+@pytest.mark.parametrize("is_gone", [True, False])
+def test_a_run_goes_on_though_its_maps_file_is_gone_or_refused(case, tmp_path, is_gone):
+    path = write(tmp_path / "a.h5", height=HEIGHTS)
+    file = case(grid=GRID, surface={"path": path}, time={"steps": 2})
+    millrace("run", file, "--out", tmp_path / "out")
+    write(path, height=HEIGHTS, x=X[8:16])
+    if is_gone:
+        os.remove(path)
+    millrace("run", file, "--out", tmp_path / "out", "--set", "time.steps=4")
+    assert len(read_rows(tmp_path / "out")) == 4
+
+
+def test_a_maps_data_is_not_carried_to_other_cells(case, tmp_path):
+    path = write(tmp_path / "a.h5", force_x=Y, y=Y)
+    millrace("run", case(grid=GRID, forces=[{"path": path}], time={"steps": 1}),
+             "--out", tmp_path / "out")
+    with h5py.File(tmp_path / "out/final.h5") as file:
+        (tmp_path / "again.toml").write_text(file.attrs["case"])
+    assert "the y of its force_x" in millrace(
+        "plan", tmp_path / "again.toml", "--set", "grid.stretch=2", status=2).stderr
+    os.remove(path)
+    millrace("plan", tmp_path / "again.toml", "--set", "grid.cells=[64, 20, 48]")
+
+
+def test_a_pipe_is_refused_as_a_map_and_as_a_start(case, tmp_path):
+    pipe = {"path": str(tmp_path / "a.h5")}
+    os.mkfifo(pipe["path"])
+    for tables in {"surface": pipe}, {"initial": {"kind": "file", **pipe}}:
+        assert "it is a pipe" in millrace(
+            "run", case(**tables), "--out", tmp_path / "out", status=2, timeout=30).stderr
 
 
 def test_a_map_in_netcdf_3_is_named_as_such(case, tmp_path):

@@ -52,9 +52,9 @@ Box LocalShape::places_of(const Layout& layout, Rank rank) const {
   return own;
 }
 
-Index LocalShape::most_values_of_rank(const Layout& layout) const {
+double LocalShape::most_values_of_rank(const Layout& layout) const {
   const Index sharing = (wanted.keeps_x ? 1 : layout.in_x()) * (wanted.keeps_z ? 1 : layout.in_z());
-  return width * std::min(ceil_div(ny, sharing), places.y.size()) *
+  return static_cast<double>(width) * std::min(ceil_div(ny, sharing), places.y.size()) *
          ceil_div(places.z.size(), layout.in_z()) * ceil_div(places.x.size(), layout.in_x());
 }
 

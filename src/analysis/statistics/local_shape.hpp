@@ -41,7 +41,7 @@ struct LocalShape {
   static std::array<Index, 2> factors_of(Index product);
   // Those that a rank keeps. It may be empty.
   Box places_of(const Layout& layout, Rank rank) const;
-  Index most_values_of_rank(const Layout& layout) const;  // if its pencils are even
+  double most_values_of_rank(const Layout& layout) const;  // if its pencils are even
   Box in_array(const Box& some) const {
     return {some.y, some.z, {some.x.begin * width, some.x.end * width}};
   }

@@ -5,7 +5,6 @@ namespace {
 
 using Settings = Forces::Settings;
 
-constexpr std::size_t kMostForces = 16;
 // A force may move fluid at rest by a seventh of a cell in a step, as the pressure gradient may.
 // That is the step of a drive whose frequency is this times the root of the force over the cell.
 constexpr double kFrequencyOfPush = 0.66;
@@ -80,15 +79,20 @@ KeyTable Forces::keys() {
 
 // A pattern that varies along both x and z may be oblique, and then turns the flow.
 Traits Forces::traits(const Case& settings) {
-  bool turns = false, changes = false;
+  Traits traits{.steady_mean = true, .is_local = true};
+  bool turns = false;
   for (const MappedForce& force : of(settings)) {
-    changes |= force.factor.varies();
-    for (const auto& [name, map] : force.maps)
-      turns |= kind_of(name) == kAlongZ ||
-               (kind_of(name) != kSource && map.period().x.size() > 1 && map.period().z.size() > 1);
+    traits.steady_mean &= !force.factor.varies();
+    traits.takes_momentum |= force.moves_fluid();
+    for (const auto& [name, map] : force.maps) {
+      const bool along_x = map.period().x.size() > 1, along_z = map.period().z.size() > 1;
+      traits.tied_in_x |= along_x;
+      traits.tied_in_z |= along_z;
+      turns |= kind_of(name) == kAlongZ || (kind_of(name) != kSource && along_x && along_z);
+    }
   }
-  return {
-      .no_cross_flow = !turns, .stress_along_x = !turns, .steady_mean = !changes, .is_local = true};
+  traits.no_cross_flow = traits.stress_along_x = !turns;
+  return traits;
 }
 
 Limits Forces::limits(const Case& settings) {
@@ -113,9 +117,23 @@ Forces::Sizes Forces::sizes(const Case& settings, Kind kind, std::string_view sc
       if (kind_of(name) != kind || (kind == kSource && force.scalar != scalar)) continue;
       all.greatest += size_of(force.factor) * map.strongest();
       all.mean_size += size_of(force.factor) * map.mean_size();
-      all.first_mean += force.factor.at(0) * map.mean();
     }
   return all;
+}
+
+double Forces::mean(const Case& settings, Kind kind, double from, double to) {
+  double sum = 0;
+  for (const MappedForce& force : of(settings))
+    for (const auto& [name, map] : force.maps)
+      if (kind_of(name) == kind)
+        sum += (to > from ? force.factor.mean(from, to) : force.factor.at(from)) * map.mean();
+  return sum;
+}
+
+bool Forces::push_changes(const Case& settings) {
+  return std::ranges::any_of(of(settings), [](const MappedForce& force) {
+    return force.moves_fluid() && force.factor.varies();
+  });
 }
 
 Forces::Forces(const Case& settings) : settings_(&settings) {

@@ -12,6 +12,8 @@ struct MappedForce {
   NamedMaps maps;       // some of kMapsOfForces
   Polyline factor = 1;  // of them all, in time
   std::string scalar;   // that which the source feeds; empty if there is none
+
+  bool moves_fluid() const { return maps.size() > (scalar.empty() ? 0 : 1); }
   bool operator==(const MappedForce&) const = default;
 };
 
@@ -29,9 +31,8 @@ class Forces {
 
   // Of all the maps of one kind together, times their factors.
   struct Sizes {
-    double greatest = 0;    // anywhere, at any time
-    double mean_size = 0;   // over the volume, at any time
-    double first_mean = 0;  // over the volume at time 0, with its sign
+    double greatest = 0;   // anywhere, at any time
+    double mean_size = 0;  // over the volume, at any time
   };
 
   static constexpr Budget kBudget{"forces", 5};
@@ -45,6 +46,10 @@ class Forces {
   static Limits limits(const Case& settings);
   // Sources count only if they feed the scalar of that name. It does not allocate.
   static Sizes sizes(const Case& settings, Kind kind, std::string_view scalar = {});
+  // Of a force or a drag, with its sign: over the volume, and between two times that may be equal.
+  static double mean(const Case& settings, Kind kind, double from, double to);
+  // Whether the factor of any force or drag varies.
+  static bool push_changes(const Case& settings);
 
   // One map.
   struct Plane : PlaneDefaults {

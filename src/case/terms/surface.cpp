@@ -12,6 +12,7 @@ constexpr double kMostMisfit = 0.02;      // of a spacing, over the whole box
 constexpr double kRounding = 1e-9;
 // That a disc's force reaches to either side.
 constexpr auto kCellsAlongDisc = static_cast<Index>(2 * Turbines::kCellsBetweenKnots);
+constexpr Index kMostPlacesUnderRims = 20'000;  // to either side, of all the discs together
 
 Relief read_map(const Section& section, const Grid& grid) {
   for (const char* key : {"height", "spacing"})
@@ -67,21 +68,44 @@ Relief read_shape(const Section& section, const Case& c) {
   return relief;
 }
 
-// Looks under all that its force is spread over, about twice in each cell.
-bool cuts_ground(const Turbine& turbine, const Relief& relief, const Grid& grid) {
+// Among points half a cell apart, over the length along x that a disc's force is spread over. A
+// built-in shape is highest at one of those that are nearest to its crests or its troughs.
+double highest_under_disc(const Relief& relief, const Grid& grid, double x, double z) {
+  constexpr Index kHalves = 2 * kCellsAlongDisc;
+  const double half = grid.dx() / 2;
+  double highest = 0;
+  const auto look = [&](Index halves) {
+    const auto ahead = static_cast<double>(std::clamp(halves, -kHalves, kHalves));
+    highest = std::max(highest, relief.height_at(grid, x + ahead * half, z));
+  };
+  if (relief.map) {
+    for (Index halves = -kHalves; halves <= kHalves; ++halves) look(halves);
+  } else if (const double spacing = relief.spacing[0]; spacing > 0) {
+    for (const double place : {relief.has_cubes() ? relief.crest / 2 : 0, spacing / 2})
+      look(std::lround(std::remainder(place - x, spacing) / half));
+  } else {
+    look(0);
+  }
+  return highest;
+}
+
+// Looks under the part of the rim that is lower than the crests: about twice in each cell, but at
+// no more than `most` places to either side.
+bool cuts_ground(const Turbine& turbine, const Relief& relief, const Grid& grid, Index most) {
   const auto [x, y, z] = turbine.position;
   const double radius = turbine.diameter / 2 + Turbines::rim_of(turbine, grid);
+  const double hub = y - grid.y_faces.front();
+  const double clearance = std::clamp((hub - relief.crest) / radius, 0.0, 1.0);
   const Horizontal axis = turbine.axis();
-  const auto points = static_cast<Index>(std::ceil(2 * radius / grid.dz()));
-  for (Index n = -points; n <= points; ++n) {
-    const double part = static_cast<double>(n) / static_cast<double>(points);
-    const double rim = y - radius * std::sqrt(1 - part * part) - grid.y_faces.front();
-    for (Index half = -2 * kCellsAlongDisc; half <= 2 * kCellsAlongDisc; ++half) {
-      const double along = x + static_cast<double>(half) * grid.dx() / 2;
-      if (std::max(rim, 0.0) + kRounding <
-          relief.height_at(grid, along - part * radius * axis.w, z + part * radius * axis.u))
-        return true;
-    }
+  const double points = std::ceil(2 * radius / grid.dz());
+  const auto low = static_cast<Index>(points * std::sqrt(1 - clearance * clearance));
+  const Index stride = 1 + low / most;
+  for (Index n = low % stride - low; n <= low; n += stride) {
+    const double part = static_cast<double>(n) / points;
+    const double rim = hub - radius * std::sqrt(1 - part * part);
+    if (std::max(rim, 0.0) + kRounding <
+        highest_under_disc(relief, grid, x - part * radius * axis.w, z + part * radius * axis.u))
+      return true;
   }
   return false;
 }
@@ -101,10 +125,11 @@ void require_fit(const Section& section, const Case& c) {
   refuse_if(c.walls.bottom_velocity != InPlane{} || drives_of(c).walls[0] || c.walls.oscillation,
             "a lower wall that moves");
   for (Index number = 1; const Turbine& turbine : Turbines::of(c))
-    refuse_if(cuts_ground(turbine, relief, grid),
-              fmt::format("turbine {}, whose disc cuts the ground; raise it. Its force reaches "
-                          "{:.3g} beyond its rim, and {:.3g} up and down the stream",
-                          number++, Turbines::rim_of(turbine, grid), kCellsAlongDisc * grid.dx()));
+    refuse_if(
+        cuts_ground(turbine, relief, grid, kMostPlacesUnderRims / std::ssize(Turbines::of(c))),
+        fmt::format("turbine {}, whose disc cuts the ground; raise it. Its force reaches "
+                    "{:.3g} beyond its rim, and {:.3g} up and down the stream",
+                    number++, Turbines::rim_of(turbine, grid), kCellsAlongDisc * grid.dx()));
 }
 
 void read_surface(const Section& section, Case& c) {
@@ -138,10 +163,15 @@ KeyTable Surface::keys() {
 
 // A map that varies along both x and z may be oblique, and then turns the flow.
 Traits Surface::traits(const Case& settings) {
-  const std::optional<CellMap>& map = relief_of(settings).map;
-  const bool turns = map && map->period().x.size() > 1 && map->period().z.size() > 1;
-  return {
-      .no_cross_flow = !turns, .stress_along_x = !turns, .steady_mean = true, .pulls_wall = true};
+  const Box period = relief_of(settings).period(settings.grid);
+  const bool along_x = period.x.size() > 1, along_z = period.z.size() > 1;
+  const bool turns = relief_of(settings).map && along_x && along_z;
+  return {.no_cross_flow = !turns,
+          .stress_along_x = !turns,
+          .steady_mean = true,
+          .pulls_wall = true,
+          .tied_in_x = along_x,
+          .tied_in_z = along_z};
 }
 
 void Surface::require_fit_to_flow(const Section& flow, const Case& settings) {

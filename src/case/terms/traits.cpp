@@ -29,7 +29,10 @@ Traits traits_of(const Case& settings) {
     all.smooth &= own.smooth;
     for (Index n = 0; n < kMostScalars; ++n) all.odd_scalars[n] |= own.odd_scalars[n];
     all.pulls_wall |= own.pulls_wall;
+    all.takes_momentum |= own.takes_momentum;
     all.is_local |= own.is_local;
+    all.tied_in_x |= own.tied_in_x;
+    all.tied_in_z |= own.tied_in_z;
   });
   return all;
 }

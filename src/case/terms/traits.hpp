@@ -22,7 +22,11 @@ struct Traits {
   bool smooth = false;          // it makes no strong small eddies, which need finely rounded ghosts
   std::array<bool, kMostScalars> odd_scalars{};
   bool pulls_wall = false;  // the lower wall takes its reaction, which counts in that wall's stress
-  bool is_local = false;    // it stands in the walls' frame, and so ties the flow to its place
+  bool takes_momentum = false;  // it pushes or drags the fluid, and no wall's stress counts that
+  bool is_local = false;        // its mean force has sums of its own in the saved statistics
+  // It varies along that axis in the walls' frame, and so ties the flow to its place.
+  bool tied_in_x = false;
+  bool tied_in_z = false;
 };
 
 // What a term asks of every step of a case.

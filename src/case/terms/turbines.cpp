@@ -73,7 +73,8 @@ bool overlap(const Turbine& a, const Turbine& b, const Grid& grid) {
          std::sqrt(rise * rise + aside * aside) + kRounding < (a.diameter + b.diameter) / 2;
 }
 
-void read_farm(const Section& section, const Grid& grid, std::vector<Turbine>& all) {
+void read_farm(const Section& section, const Grid& grid, Settings& farms) {
+  std::vector<Turbine>& all = farms.all;
   const Turbine first = read_turbine(section, grid);
   const auto count_of = [&](std::string_view key) {
     const auto entry = section.find(key);
@@ -94,6 +95,8 @@ void read_farm(const Section& section, const Grid& grid, std::vector<Turbine>& a
   for (Index n = 0; n < rows * columns; ++n) {
     const Index row = n / columns;
     const double shift = staggered && staggered->boolean() && row % 2 == 1 ? 0.5 : 0;
+    farms.overrun_box |= static_cast<double>(row) * spacing[0] >= grid.lx ||
+                         std::max(static_cast<double>(n % columns), shift) * spacing[1] >= grid.lz;
     Turbine turbine = first;
     auto& [x, y, z] = turbine.position;
     x = std::fmod(x + static_cast<double>(row) * spacing[0], grid.lx);
@@ -125,20 +128,26 @@ Horizontal Turbine::axis() const {
 KeyTable Turbines::keys() {
   const auto read = [](const Entry& entry, Case& c) {
     for (const Entry& table : entry.list(kMostTurbines))
-      read_farm(Section(table, case_schema()), c.grid, c.own.edit<Settings>().all);
+      read_farm(Section(table, case_schema()), c.grid, c.own.edit<Settings>());
   };
   return {.keys = {{.name = "turbines",
                     .settings = {since(kVersionOfThingsInFlow, OWN_SETTING(turbines, all))},
                     .read = read,
                     .members = {"position", "diameter", "thrust_coefficient", "yaw", "rows",
-                                "columns", "spacing", "staggered"}}}};
+                                "columns", "spacing", "staggered"}}},
+          .derived = {since(kVersionOfThingsInFlow, OWN_SETTING(turbines, overrun_box))}};
 }
 
 Traits Turbines::traits(const Case& settings) {
   const bool aligned =
       std::ranges::all_of(of(settings), [](const Turbine& turbine) { return turbine.yaw == 0; });
-  return {
-      .no_cross_flow = aligned, .stress_along_x = aligned, .steady_mean = true, .is_local = true};
+  return {.no_cross_flow = aligned,
+          .stress_along_x = aligned,
+          .steady_mean = true,
+          .takes_momentum = true,
+          .is_local = true,
+          .tied_in_x = true,
+          .tied_in_z = true};
 }
 
 // A cell meets a disc's whole rise as the grid moves by two of its knots.

@@ -27,6 +27,7 @@ class Turbines {
  public:
   struct Settings {
     std::vector<Turbine> all;  // with each farm's, row by row
+    bool overrun_box = false;  // a farm reaches further than once round it
     bool operator==(const Settings&) const = default;
   };
 

@@ -33,10 +33,10 @@ std::string present_text(const Json& job, const std::string& name) {
   return text;
 }
 
-Json amendment(const Client& client, const AmendOptions& options) {
+Json amendment(const Client& client, const AmendOptions& options, const std::string& begun) {
   if (!options.case_file.empty())
     return case_request(
-        case_with(options.case_file, read_case_text(options.case_file), {}, options.sets));
+        case_with(options.case_file, read_case_text(options.case_file), {}, options.sets, begun));
   if (options.sets.words.empty())
     throw BadInput("say what to change, with --set KEY=VALUE or a case file");
   const Json job = client.another().post(job_path(options.job) + "/hold", {{"case_only", true}});
@@ -57,8 +57,9 @@ Command amend_command() {
        set_option(options->sets)},
       [options](Client& client) {
         const Json before = client.get(brief_status_path(options->job));
-        const Json status = client.order_with(job_path(options->job) + "/amend",
-                                              [&] { return amendment(client, *options); });
+        const Json status = client.order_with(job_path(options->job) + "/amend", [&] {
+          return amendment(client, *options, before.at("case"));
+        });
         tell_of_passed_snapshots(before, client.get(brief_status_path(options->job)));
         fmt::print("Job {} is amended, and is {}\n", options->job, state_text(status));
       });

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "case/case_file.hpp"
+#include "cli/text.hpp"
 #include "files/import/map_file.hpp"
 
 namespace millrace::inline cli {
@@ -32,15 +33,25 @@ std::string read_case_text(const Path& path) {
 }
 
 CaseInput case_of_text(const Path& path, const std::string& text, std::optional<Index> workers,
-                       std::optional<std::string_view> original) {
-  std::vector<MapSpan> spans;
-  const std::string whole =
-      with_maps(text, path.string(), [&](const std::string& given, const auto& names) {
-        return read_map_file(named_by(path, given), names, spans);
-      });
+                       std::optional<std::string_view> original, std::string_view begun) {
+  const Grid grid = parse_grid(text, original.value_or(text), path.string());
+  const auto read = [&](const std::string& given, std::span<const std::string_view> names) {
+    try {
+      return read_map_file(named_by(path, given), names, grid);
+    } catch (const std::runtime_error& error) {
+      NamedMaps held = maps_held_in(begun, given, names);
+      if (held.empty()) throw;
+      if (std::filesystem::exists(named_by(path, given)))
+        remark(
+            fmt::format("Warning: the job keeps the maps that it began with, but a new one could "
+                        "not use {}: {}",
+                        given, error.what()));
+      return held;
+    }
+  };
+  const std::string whole = with_maps(text, path.string(), read);
   CaseInput input{path, whole, workers,
                   parse_edited_case(whole, original.value_or(text), path.string())};
-  for (const MapSpan& span : spans) require_true_tile(span, input.settings.grid);
   if (workers) override_workers(input.settings, *workers);
   return input;
 }

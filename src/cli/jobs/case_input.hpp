@@ -26,9 +26,10 @@ struct CaseInput {
 
 // These throw BadInput.
 std::string read_case_text(const Path& path);
-// `original` is the file's own text, if keys have been set in `text` since.
+// `original` is the file's own text, if keys have been set in `text` since. If a job has `begun`
+// with some text, that gives the maps whose files are gone or refused.
 CaseInput case_of_text(const Path& path, const std::string& text, std::optional<Index> workers,
-                       std::optional<std::string_view> original = {});
+                       std::optional<std::string_view> original = {}, std::string_view begun = {});
 CaseInput read_case(const Path& path, std::optional<Index> workers);
 
 // As choose_layout, but throws BadInput if the grid cannot be cut into that many pencils.

@@ -98,12 +98,12 @@ bool gives_start_and_end(const Case& settings, const Assignments& assignments) {
 }
 
 CaseInput apply(const Path& path, const std::string& original, std::optional<Index> workers,
-                const Assignments& assignments) {
-  if (assignments.empty()) return case_of_text(path, original, workers);
+                const Assignments& assignments, std::string_view begun = {}) {
+  if (assignments.empty()) return case_of_text(path, original, workers, {}, begun);
   try {
     std::string text = original;
     for (const auto& [key, value] : assignments) text = with_key(text, path.string(), key, value);
-    CaseInput input = case_of_text(path, text, workers, original);
+    CaseInput input = case_of_text(path, text, workers, original, begun);
     require_all_kept(input, assignments);
     input.has_another_start = gives_start_and_end(input.settings, assignments);
     if (!input.has_another_start ||
@@ -146,8 +146,8 @@ CaseInput with_statistics_at_once(const CaseInput& input) {
 }
 
 CaseInput case_with(const Path& path, const std::string& text, std::optional<Index> workers,
-                    const Repeated& sets) {
-  return apply(path, text, workers, assignments_in(sets));
+                    const Repeated& sets, std::string_view begun) {
+  return apply(path, text, workers, assignments_in(sets), begun);
 }
 
 std::vector<CaseInput> sweep_cases(const Path& path, std::optional<Index> workers,

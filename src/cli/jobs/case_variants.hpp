@@ -12,9 +12,9 @@ namespace millrace::inline cli {
 Option set_option(Repeated& target);
 Option sweep_option(Repeated& target);
 
-// `text` with each KEY=VALUE of `sets`. Throws BadInput.
+// `text` with each KEY=VALUE of `sets`. `begun` is as for case_of_text. Throws BadInput.
 CaseInput case_with(const Path& path, const std::string& text, std::optional<Index> workers,
-                    const Repeated& sets);
+                    const Repeated& sets, std::string_view begun = {});
 
 CaseInput with_statistics_at_once(const CaseInput& input);
 

@@ -24,7 +24,9 @@ StartReport foresee_branch(const Case& parent, const Case& child) {
   conversion.stokes_layers.clear();
   StartReport report = report_on_branch(conversion, parent, child);
   if (phase_depends_on_time(parent, child)) {
-    report.changes.emplace_back("It is brought to the walls' phase at time 0");
+    report.changes.push_back(
+        fmt::format("It is brought to the {} phase at time 0",
+                    share_pulsation(parent, child) ? "pulsation's" : "walls'"));
     report.is_converted = true;
   }
   if (factor_depends_on_time(parent, child))

@@ -70,7 +70,7 @@ Json plan_for(const Case& settings, const MachineFigures& machine) {
   const double steps = expected_steps(settings);
   const OutputCost output = output_cost(settings, layout, machine, cost);
   const double seconds = steps * cost.seconds_per_step + output.seconds;
-  std::vector<std::string> warnings = resolution_warnings(settings);
+  std::vector<std::string> warnings = case_warnings(settings);
   if (const auto warning = worker_count_warning(settings, machine)) warnings.push_back(*warning);
   Json plan = cost;
   plan.update({{"name", settings.name},

@@ -37,13 +37,20 @@ struct RunOptions {
   Repeated sets;
 };
 
+// Empty if the folder has no run yet.
+std::string begun_text(const Path& out) {
+  return RunRecord::read(RunCluster::record_in(RunCluster::folder_in(out)))
+      .value_or(RunRecord{})
+      .case_text;
+}
+
 class Run {
  public:
   // Checks all that can be checked before anything is made or started.
   explicit Run(const RunOptions& options)
       : options_(options),
         input_(case_with(options.case_file, read_case_text(options.case_file), options.workers,
-                         options.sets)),
+                         options.sets, begun_text(options.out))),
         cluster_(RunCluster::folder_in(options.out), give_up_if_interrupted),
         record_file_(RunCluster::record_in(cluster_.folder().path)) {
     load_record();

@@ -110,7 +110,12 @@ hdf5::Dataset open_dataset(const hdf5::Reader& file, const std::string& name) {
 
 }  // namespace
 
+void require_no_pipe(const Path& path) {
+  if (std::filesystem::is_other(path)) fail("it is a pipe or a device; write it to a file first");
+}
+
 hdf5::Reader open_hdf5(const Path& path) {
+  require_no_pipe(path);
   try {
     return hdf5::Reader(path);
   } catch (const std::runtime_error& error) {
@@ -268,8 +273,10 @@ void Hdf5Variable::refuse_missing(const std::vector<Range>& part, Index place, d
   std::vector<Index> indices(part.size());
   for (auto axis = std::ssize(part) - 1; axis >= 0; place /= part[axis--].size())
     indices[axis] = part[axis].begin + place % part[axis].size();
-  fail("{}[{}] is {}, which its _FillValue, missing_value or valid range marks as missing", name_,
-       fmt::join(indices, ", "), value);
+  fail(
+      "{}[{}] is {}, which its _FillValue, missing_value or valid range marks as missing. If it is "
+      "meant, write it without that mark or an HDF5 fill value",
+      name_, fmt::join(indices, ", "), value);
 }
 
 }  // namespace millrace::inline files

@@ -5,6 +5,9 @@
 
 namespace millrace::inline files {
 
+// To open one could wait for ever.
+void require_no_pipe(const Path& path);
+
 // Throws the cause, and how to convert a file of a kindred format.
 hdf5::Reader open_hdf5(const Path& path);
 

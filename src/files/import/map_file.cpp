@@ -1,11 +1,14 @@
 #include "files/import/map_file.hpp"
 
 #include <fmt/ranges.h>
+#include <hdf5_hl.h>
 
 #include <cmath>
+#include <regex>
 
 #include "base/error.hpp"
-#include "files/import/hdf5_variable.hpp"
+#include "case/scales.hpp"
+#include "files/import/coordinates.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -27,7 +30,7 @@ void require_size(const Hdf5Variable& variable) {
          variable.name(), fmt::join(variable.stored_shape(), ", "), kMostValuesRead);
 }
 
-// An axis whose name says nothing goes by its place.
+// An axis without a name goes by its place.
 std::array<StoredAxis, 3> axes_of(const Hdf5Variable& variable) {
   const hdf5::Shape& shape = variable.stored_shape();
   std::array<StoredAxis, 3> found;
@@ -35,7 +38,7 @@ std::array<StoredAxis, 3> axes_of(const Hdf5Variable& variable) {
   Index stride = 1, place = shape.size() == 1 ? 0 : 2;
   for (auto size = shape.rbegin(); size != shape.rend(); ++size, --place) {
     if (*size == 1) continue;
-    const Index direction = direction_of(axis->name).value_or(place);
+    const Index direction = stated_direction(variable.name(), *axis).value_or(place);
     if (direction < 0 || found.at(direction).stride != 0)
       fail("the order of the axes of its {} is not clear. Name each x, y or z, with y upwards",
            variable.name());
@@ -66,69 +69,158 @@ CellMap map_of(const Hdf5Variable& variable, const std::array<StoredAxis, 3>& ax
   return {{{0, y.axis.size}, {0, z.axis.size}, {0, x.axis.size}}, values};
 }
 
-// The mean one, if the axis has coordinates.
-std::optional<double> spacing_along(const hdf5::Reader& file, const Hdf5Variable& map,
-                                    const Hdf5Variable::Axis& axis) {
-  const auto own =
-      axis.coordinate.empty() ? std::nullopt : Hdf5Variable::find(file, axis.coordinate);
-  if (!own || own->shape() != hdf5::Shape{axis.size}) return std::nullopt;
-  const std::vector<double> positions = own->read_all();
-  if (!std::ranges::is_sorted(positions))
-    fail("its {} lies along {}, which does not rise; sort it by that axis", map.name(), axis.name);
-  return (positions.back() - positions.front()) / static_cast<double>(axis.size - 1);
+// 0, 1, 2, ... or 1, 2, 3, ..., which say nothing of a place, unless they span the box.
+bool count_cells(const std::vector<double>& positions, Index cells, double length) {
+  const auto count = static_cast<double>(positions.size());
+  for (double number = positions.front() == 1 ? 1 : 0; const double position : positions)
+    if (position != number++) return false;
+  return std::ssize(positions) == cells || count == 1 || std::abs(count - 0.5 - length) > 0.6;
 }
 
-std::string letters_of(std::string_view name) {
-  std::string letters;
-  for (const unsigned char each : name)
-    if (std::isalnum(each) != 0) letters += static_cast<char>(std::tolower(each));
-  return letters;
+// `what` is such as "x of its height".
+void require_centres(const std::string& what, const std::vector<double>& positions, Index direction,
+                     const Grid& grid) {
+  const Index count = std::ssize(positions);
+  const Index cells = std::array{grid.ny(), grid.nz, grid.nx}.at(direction);
+  const double length = std::array{height_of(grid), grid.lz, grid.lx}.at(direction);
+  const char letter = kLetters[direction];
+  if (count_cells(positions, cells, length)) return;
+  if (count == 1)
+    fail(
+        "the {} is the one place {:.6g}. Give all {} cells in {}, with zeros in the rest; or, if "
+        "it holds at every {}, drop that coordinate",
+        what, positions.front(), cells, letter, letter);
+  for (Index n = 0; n < std::min(count, cells); ++n) {
+    const double cell = direction == 0 ? grid.dy(n) : length / static_cast<double>(cells);
+    const double centre = direction == 0 ? grid.y(n) : (static_cast<double>(n) + 0.5) * cell;
+    if (!(std::abs(positions[n] - centre) <= rounding_of(cell, centre)))
+      fail(
+          "the {} has {:.6g} where the grid's cell {} has its centre at {} = {:.6g}. Interpolate "
+          "the map to the centres of all {} cells, {}, with zeros where it has no values",
+          what, positions[n], n, letter, centre, cells,
+          direction == 0
+              ? "which lie midway between their faces, from the lower wall at y = -1"
+              : fmt::format("which are {:.6g} apart, taking {} modulo {:g}", cell, letter, length));
+  }
 }
 
-// A misspelt map would be left out without a word, if the file has another.
-void refuse_near_miss(const std::set<std::string>& contents, std::string_view wanted) {
-  for (const std::string& given : contents)
-    if (given.find('@') == std::string::npos && letters_of(given) == letters_of(wanted))
-      fail("it has {}, which must be named {}", given, wanted);
-}
+class MapFile {
+ public:
+  explicit MapFile(const Path& path) : file_(open_hdf5(path)) {
+    for (const std::string& name : file_.contents())
+      if (const auto dataset =
+              name.find('@') == std::string::npos ? file_.find(name) : std::nullopt;
+          dataset && dataset->holds_numbers())
+        sort_dataset(name, *dataset);
+  }
+
+  std::optional<CellMap> read(const std::string& name, const Grid& grid) const {
+    const auto variable = Hdf5Variable::find(file_, name);
+    if (!variable) return std::nullopt;
+    require_size(*variable);
+    const std::array<StoredAxis, 3> axes = axes_of(*variable);
+    for (const Index direction : {0, 1, 2}) require_place(name, axes, direction, grid);
+    return map_of(*variable, axes);
+  }
+
+  // A misnamed map would be left out without a word.
+  void require_all_used(std::span<const std::string_view> names) const {
+    if (!strangers_.empty())
+      fail("it has {}, which would go unused. Name it {}, or remove it", strangers_.front().name,
+           fmt::join(names, " or "));
+  }
+
+ private:
+  struct Other {
+    std::string name;
+    hdf5::Shape shape;  // without axes of length 1
+  };
+
+  void sort_dataset(const std::string& name, const hdf5::Dataset& dataset) {
+    Other other{name, dataset.shape()};
+    const bool is_ground =
+        name == kMapsOfSurface.front() &&
+        (other.shape.size() > 1 || H5Aexists(dataset.id(), "DIMENSION_LIST") > 0 ||
+         H5Aexists(dataset.id(), "DIMENSION_LABELS") > 0);
+    // MATLAB keeps its own records under #refs#.
+    if (is_ground || std::ranges::count(kMapsOfForces, name) > 0 || name.starts_with('#')) return;
+    std::erase(other.shape, 1);
+    static const std::regex of_axis(
+        "[xyz](?:_?(?:[a-z]|faces?|cent(?:re|er)s?|cells?|nodes?|edges?|coords?|mid))?",
+        std::regex::icase);
+    const bool is_of_bounds = name.ends_with("_bnds") || name.ends_with("_bounds");
+    if (other.shape.size() <= 1 && std::regex_match(name, of_axis))
+      coordinates_.at(kLetters.find(static_cast<char>(std::tolower(name.front()))))
+          .push_back(other);
+    else if (!other.shape.empty() && !is_of_bounds && H5DSis_scale(dataset.id()) <= 0)
+      strangers_.push_back(other);
+  }
+
+  // The one that is attached to the axis, or else those that are named for its direction. Of
+  // several, such as centres and faces, only those of its size count.
+  std::vector<std::string> coordinates_of(const Hdf5Variable::Axis& axis, Index direction) const {
+    if (!axis.coordinate.empty() && Hdf5Variable::find(file_, axis.coordinate))
+      return {axis.coordinate};
+    const std::vector<Other>& all = coordinates_.at(direction);
+    std::vector<std::string> names;
+    for (const auto& [name, shape] : all)
+      if (shape.empty() ? axis.size == 1 : shape.front() == axis.size) names.push_back(name);
+    if (names.empty() && !all.empty() && axis.size > 1 && axis.coordinate.empty())
+      names.push_back(all.front().name);
+    return names;
+  }
+
+  // An axis that only its place explains must not have the size of some other axis's coordinate.
+  void require_no_rival(const std::string& map, const std::array<StoredAxis, 3>& axes,
+                        Index direction) const {
+    const Hdf5Variable::Axis& axis = axes.at(direction).axis;
+    if (axis.size == 1 || direction_of(axis.name)) return;
+    std::vector<Other> rivals = strangers_;
+    for (const Index other : {0, 1, 2})
+      if (axes.at(other).stride == 0)
+        std::ranges::copy(coordinates_.at(other), std::back_inserter(rivals));
+    for (const auto& [name, shape] : rivals)
+      if (shape == hdf5::Shape{axis.size})
+        fail("its {} may lie along its {}, but by its shape that axis is {}. {}", map, name,
+             kLetters[direction], kHowToNameAxes);
+  }
+
+  void require_place(const std::string& map, const std::array<StoredAxis, 3>& axes, Index direction,
+                     const Grid& grid) const {
+    const Hdf5Variable::Axis& axis = axes.at(direction).axis;
+    std::optional<std::string> misfit;
+    for (const std::string& name : coordinates_of(axis, direction)) {
+      const Positions positions = read_positions(file_, name, map, axis.size);
+      if (!positions) continue;
+      const std::string own = Path(name).filename();
+      if (!std::ranges::is_sorted(*positions))
+        fail("its {} lies along {}, which does not rise; sort it by that axis", map, own);
+      try {
+        return require_centres(fmt::format("{} of its {}", own, map), *positions, direction, grid);
+      } catch (const std::runtime_error& error) {
+        if (!misfit) misfit = error.what();
+      }
+    }
+    if (misfit) fail("{}", *misfit);
+    require_no_rival(map, axes, direction);
+  }
+
+  hdf5::Reader file_;
+  std::array<std::vector<Other>, 3> coordinates_;  // that are named for y, z and x
+  std::vector<Other> strangers_;                   // arrays that are neither those nor maps
+};
 
 }  // namespace
 
 NamedMaps read_map_file(const Path& path, std::span<const std::string_view> names,
-                        std::vector<MapSpan>& spans) {
-  const hdf5::Reader file = open_hdf5(path);
-  const std::set<std::string> contents = file.contents();
+                        const Grid& grid) {
+  const MapFile file(path);
+  // A table that takes only one map shows by itself whether that is misnamed.
+  if (names.size() > 1) file.require_all_used(names);
   NamedMaps maps;
-  for (const std::string_view name : names) {
-    const auto variable = Hdf5Variable::find(file, std::string(name));
-    if (!variable) {
-      refuse_near_miss(contents, name);
-      continue;
-    }
-    require_size(*variable);
-    const std::array<StoredAxis, 3> axes = axes_of(*variable);
-    for (std::size_t n = 0; n < axes.size(); ++n)
-      if (const auto spacing = spacing_along(file, *variable, axes[n].axis); spacing && n > 0)
-        spans.push_back({fmt::format("{} in {}", name, path.string()), kLetters[n],
-                         axes[n].axis.size, *spacing});
-    maps[variable->name()] = map_of(*variable, axes);
-  }
+  for (const std::string_view name : names)
+    if (auto map = file.read(std::string(name), grid)) maps.emplace(name, std::move(*map));
   return maps;
-}
-
-// A true tile covers half of the box at most. Coordinates in other units say nothing.
-void require_true_tile(const MapSpan& span, const Grid& grid) {
-  constexpr double kMostMisfit = 0.01;
-  const Index cells = span.axis == 'x' ? grid.nx : grid.nz;
-  const double length = span.axis == 'x' ? grid.lx : grid.lz;
-  const auto covers_box = [&](Index spacings) {
-    return std::abs(static_cast<double>(spacings) * span.spacing / length - 1) < kMostMisfit;
-  };
-  if (span.values < cells && (covers_box(span.values) || covers_box(span.values - 1)))
-    fail<BadInput>(
-        "{} covers the box along {} with {} values, but the grid has {} cells. Interpolate it to "
-        "them; or, if it is a tile that should repeat, drop that coordinate",
-        span.map, span.axis, span.values, cells);
 }
 
 }  // namespace millrace::inline files

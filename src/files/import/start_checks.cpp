@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/error.hpp"
+#include "case/drives.hpp"
 #include "case/scales.hpp"
 #include "case/terms/traits.hpp"
 
@@ -278,7 +279,8 @@ void require_fit_to_walls_and_wind(const Survey& survey, const Case& settings) {
   // A pressure gradient may rightly have far to go, and only its own flow must be there.
   const double gradient = flow.geostrophic_wind ? 0 : std::abs(flow.pressure_gradient.value_or(0));
   const double laminar = gradient == 0 ? 0 : gradient / (3 * flow.viscosity);
-  const double least = 0.15 * (gradient == 0 ? expected : std::abs(through_flow(settings)[0]));
+  const double least = 0.15 * (gradient == 0 ? usual_speed(steady_at(settings, 0))
+                                             : std::abs(through_flow(settings)[0]));
   if (ratio > std::max(kHighestSpeed, 2 * laminar / expected) ||
       (ratio > kAtRest && survey.rms_speed < least))
     fail(

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "case/idle_keys.hpp"
 #include "case/precision.hpp"
+#include "files/import/hdf5_variable.hpp"
 #include "files/import/start_checks.hpp"
 #include "files/import/start_formats.hpp"
 #include "files/import/stored_values.hpp"
@@ -165,6 +166,7 @@ bool same_positions(const std::vector<double>& a, const std::vector<double>& b) 
 StartField open_start_field(const Path& path, const Case& settings) {
   try {
     if (!std::filesystem::exists(path)) fail("there is no such file");
+    require_no_pipe(path);
     const auto checkpoint = cans_checkpoint_at(path);
     FoundField found =
         checkpoint ? open_cans_restart(*checkpoint, settings) : open_field_file(path, settings);

@@ -8,30 +8,21 @@
 #include "analysis/regrid.hpp"
 #include "base/error.hpp"
 #include "case/case_file.hpp"
+#include "case/terms/traits.hpp"
 #include "files/export/writers.hpp"
+#include "files/import/coordinates.hpp"
 #include "files/import/start_formats.hpp"
 #include "files/import/stored_component.hpp"
 
 namespace millrace::inline files {
 namespace {
 
-// Of a cell: what coordinates may have lost by being written as text.
-constexpr double kCoarseRounding = 0.05;
-constexpr double kSingleRounding = 2e-7;
-
-using Positions = std::optional<std::vector<double>>;
-
-double spacing_of(const std::vector<double>& positions) {
-  return (positions.back() - positions.front()) / static_cast<double>(positions.size() - 1);
-}
-
 // The length of a periodic direction, if the file gives its centres or faces.
 std::optional<double> period_of(char axis, const Positions& centres, const Positions& faces) {
   if (!centres && !faces) return std::nullopt;
   const std::vector<double>& given = centres ? *centres : *faces;
   const double spacing = spacing_of(given);
-  const double tolerance = kCoarseRounding * std::abs(spacing) +
-                           kSingleRounding * (std::abs(given.front()) + std::abs(given.back()));
+  const double tolerance = rounding_of(spacing, std::abs(given.front()) + std::abs(given.back()));
   for (std::size_t n = 0; n < given.size(); ++n) {
     if (!(std::abs(given[n] - given[0] - static_cast<double>(n) * spacing) <= tolerance))
       fail("its coordinates in {} must be evenly spaced, but number {} is {}", axis, n, given[n]);
@@ -40,6 +31,15 @@ std::optional<double> period_of(char axis, const Positions& centres, const Posit
            axis, n, given[n], (*faces)[n]);
   }
   return spacing * static_cast<double>(given.size());
+}
+
+// Where the first cell of a periodic direction begins. Rounding alone does not take that from 0.
+double origin_of(const Positions& centres, const Positions& faces) {
+  constexpr double kUnmoved = 1e-3;  // of a cell
+  if (faces) return faces->front();
+  if (!centres) return 0;
+  const double cell = spacing_of(*centres), origin = centres->front() - cell / 2;
+  return std::abs(origin) < kUnmoved * cell ? 0 : origin;
 }
 
 void require_within_faces(const std::vector<double>& y, const std::vector<double>& faces) {
@@ -122,6 +122,16 @@ class FieldFile : public StoredVelocity {
             .y_faces = y_face.value_or(wanted.y_faces)};
   }
 
+  // Its values show the order of a field's axes, but not which way they point. That matters only to
+  // a case that differs from its mirror image.
+  void require_known_axes(const Case& settings) const {
+    const auto& rotation = settings.flow.rotation;
+    if (!terms::traits_of(settings).tied_in_z && rotation[0] == 0 && rotation[1] == 0) return;
+    for (const auto& [name, component] : velocity_)
+      for (const Hdf5Variable::Axis& axis : component.variable().axes())
+        stated_direction(name, axis);
+  }
+
   // The case that millrace wrote it from.
   std::optional<Case> parent() const {
     if (H5Aexists(file_.id(), "case") <= 0 || !file_.number("millrace_format")) return std::nullopt;
@@ -131,20 +141,18 @@ class FieldFile : public StoredVelocity {
   }
 
   Conversion conversion(const std::optional<Case>& parent, const Case& settings) const {
-    const auto faces = coordinates("x_face", "u", 2), centres = coordinates("x", "v", 2);
-    const double first_x = faces     ? faces->front()
-                           : centres ? centres->front() - spacing_of(*centres) / 2
-                                     : 0;
+    const double first_x = origin_of(coordinates("x", "v", 2), coordinates("x_face", "u", 2));
+    const double first_z = origin_of(coordinates("z", "v", 1), coordinates("z_face", "w", 1));
     if (parent) {
       const bool needs_time =
           phase_depends_on_time(*parent, settings) || factor_depends_on_time(*parent, settings);
       const double time = needs_time ? own_time(settings) : 0;
       if (has_wall_wave(*parent) && has_wall_wave(settings)) require_own_x(*parent, time, first_x);
-      return conversion_between(*parent, time, first_x, settings);
+      return conversion_between(*parent, time, first_x, settings, first_z);
     }
     if (settings.initial.field_time)
       fail("it carries no case of millrace's, so initial.field_time has no effect; remove it");
-    Conversion conversion = conversion_of_foreign(first_x, settings);
+    Conversion conversion = conversion_of_foreign(first_x, first_z, settings);
     if (!settings.initial.scale)
       conversion.factor =
           velocity_factor(file_.number("expected_bulk_velocity").value_or(0), settings);
@@ -178,8 +186,10 @@ class FieldFile : public StoredVelocity {
           "series",
           *attribute);
     }
-    fail("the walls of its case change in time, and {}. Set initial.field_time to the field's time",
-         cause);
+    fail(
+        "the walls or the drive of its case change in time, and {}. Set initial.field_time to the "
+        "field's time",
+        cause);
   }
 
   // Unless it is aligned, a field's cells have moved with the frame. A series may keep the
@@ -188,7 +198,7 @@ class FieldFile : public StoredVelocity {
     if (!is_saved_again() || file_.number("aligned") != 0) return;
     const double moved = parent.flow.frame_velocity * time;
     if (std::abs(std::remainder(first_x - moved, parent.grid.lx)) >
-        kCoarseRounding * parent.grid.dx() + kSingleRounding * std::abs(moved))
+        rounding_of(parent.grid.dx(), moved))
       fail(
           "its x begins at {:.6g}, but at time {} its cells began at {:.6g}, so x may be that of "
           "another field in a series. Cut it from fields that were exported with --aligned; if x "
@@ -259,19 +269,13 @@ class FieldFile : public StoredVelocity {
   // them.
   Positions coordinates(const std::string& name, const std::string& component, Index which) const {
     const Hdf5Variable::Axis& axis = velocity_.at(component).axis(which);
-    auto variable = Hdf5Variable::find(file_, name);
     const bool is_shared = std::ranges::all_of(velocity_, [&](const auto& other) {
       return other.second.axis(which).coordinate == axis.coordinate;
     });
     // What all three components share can only be centres.
     const bool fits = name.ends_with("_face") ? !is_shared : !axis.coordinate.ends_with("_face");
-    if (!variable && !axis.coordinate.empty() && fits)
-      variable = Hdf5Variable::find(file_, axis.coordinate);
-    if (!variable) return std::nullopt;
-    if (variable->shape() != hdf5::Shape{axis.size})
-      fail("{} has shape ({}), but the shape of {}, as (y, z, x), needs {} numbers",
-           variable->name(), fmt::join(variable->shape(), ", "), component, axis.size);
-    return variable->read_all();
+    const Positions named = read_positions(file_, name, component, axis.size);
+    return named || !fits ? named : read_positions(file_, axis.coordinate, component, axis.size);
   }
 
   hdf5::Reader file_;
@@ -284,6 +288,7 @@ FoundField open_field_file(const Path& path, const Case& settings) {
   if (settings.initial.wall_velocity)
     fail("initial.wall_velocity has an effect only on a checkpoint of CaNS; remove it");
   const auto file = std::make_shared<FieldFile>(path);
+  file->require_known_axes(settings);
   const std::optional<Case> parent = file->parent();
   return {file->grid(settings.grid), file, file->find_scalars(settings),
           file->conversion(parent, settings), parent.has_value()};

@@ -74,8 +74,10 @@ void require_chunks(const hdf5::Dataset& dataset, const Object& creation, const 
     hsize_t bytes = 0;
     if (needed == all || H5Dget_chunk_storage_size(dataset.id(), corner.data(), &bytes) < 0 ||
         bytes == 0)
-      fail("only {} of the {} chunks of {} were written; its writer may have stopped early",
-           written, size_of(all), name);
+      fail(
+          "only {} of the {} chunks of {} were written; its writer may have stopped early. If the "
+          "rest is meant to be 0, write zeros",
+          written, size_of(all), name);
   }
 }
 

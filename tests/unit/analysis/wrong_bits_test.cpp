@@ -1,4 +1,5 @@
 #include "base/wrong_bits.hpp"
+#include "case/drives.hpp"
 
 #include "analysis/observed_run.hpp"
 #include "case/averages.hpp"
@@ -72,6 +73,7 @@ TEST_F(ObserversChecks, AFlipIsNotForgottenWhenSamplesAreAddedAndWindowsJoined) 
 }
 
 TEST_F(ObserversChecks, NoVerdictOnConvergenceIsMadeFromWrongSums) {
+  settings_ = steady_at(settings_, 0);  // or the verdict would wait for the walls' last change
   settings_.time.until_converged = 0.01;
   run([](Observers& observers, const auto& step) {
     const FlippedBit flipped(last_value(observers.carry().arrays.front()));

@@ -56,8 +56,8 @@ TEST(ChangingParents, PassAPulsatingGradientsFlowToItsLikeAsItIs) {
 TEST(ChangingParents, LagTheirWalls) {
   const char* const parent = "[walls]\ntop_velocity = [[5, [1, 0]], [5.01, [4, 0]]]";
   EXPECT_NEAR(factor(parent, 5.02, "[walls]\ntop_velocity = [1, 0]"), 1, 0.05);
-  EXPECT_NEAR(factor(parent, 5.02, "[walls]\ntop_velocity = [4, 0]"), 4, 0.2);
-  EXPECT_EQ(factor(parent, 20, "[walls]\ntop_velocity = [4, 0]"), 1);
+  EXPECT_NEAR(factor(parent, 5.02, "[walls]\ntop_velocity = [0.5, 0]"), 0.5, 0.025);
+  EXPECT_EQ(factor(parent, 20, "[walls]\ntop_velocity = [1, 0]"), 0.25);
 }
 
 // Half an inertial period after the change, the flow has swung past the new wind.

@@ -93,7 +93,7 @@ HttpResponse submit_job(const Call& call) {
   if (reply.status != 200) return response_for(reply);
   // Here rather than in the leader, which would hear no heartbeats while layouts are compared.
   const Case settings = body.at("settings");
-  Json& warnings = reply.body["warnings"] = resolution_warnings(settings);
+  Json& warnings = reply.body["warnings"] = case_warnings(settings);
   if (const auto warning = worker_count_warning(settings, call.site.settings.machine))
     warnings.push_back(*warning);
   else if (const auto spares = spares_warning(call, reply.body.value("job", "")))

@@ -1,0 +1,12 @@
+# A cropped map was moved and repeated
+
+**Found by.** A model that tested maps and other input files.
+
+**Symptom.** One source became eight, none in its place.
+
+**Cause.** Only the mean spacing of x and z was read.
+
+**Fix.** As for [the map on other heights](map-on-other-heights-is-taken-by-index.md), each coordinate is compared with its cell's centre. A
+crop to one plane is refused too. A crop that begins at the origin cannot be told from a tile, so every tile is now told of.
+
+**Test.** `test_a_map_is_not_laid_against_its_coordinates`.
