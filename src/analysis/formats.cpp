@@ -5,13 +5,14 @@
 
 namespace millrace::inline analysis {
 
-MILLRACE_JSON(ObservedSummary, windows, mean_pressure, was_rounded)
+MILLRACE_JSON(Shortfall, fault, time_needed)
+MILLRACE_JSON(ObservedSummary, windows, mean_pressure, was_rounded, shortfalls)
 MILLRACE_JSON(RecordedProbe, x, y, z, owner)
 MILLRACE_JSON(RecordsIndex, instants, values_in_instant, ranks, planes, probes, probe_every_steps)
 
 namespace {
 
-constexpr Index kStatisticsFormat = 2;  // it does not change when a statistic is added
+constexpr Index kStatisticsFormat = 3;  // it does not change when a statistic is added
 constexpr Index kRecordsFormat = 3;
 
 Bytes with_format(Json record, Index format) {

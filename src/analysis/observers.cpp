@@ -2,7 +2,7 @@
 
 #include "analysis/records/recorder.hpp"
 #include "analysis/sampling/sampler.hpp"
-#include "analysis/statistics/convergence.hpp"
+#include "analysis/statistics/local_average.hpp"
 #include "analysis/statistics/summary.hpp"
 #include "base/checksum_guard.hpp"
 #include "base/json.hpp"
@@ -18,6 +18,23 @@ struct Observers::State {
 
   // The same on every rank.
   Convergence convergence() {
+    Convergence found = convergence_of_planes();
+    shortfalls.clear();
+    if (!found.converged) return found;
+    for (const LocalSampler& local : sampler.locals()) {
+      local.verify();
+      LocalAverage average(settings, std::ssize(shortfalls), sampler.windows(), found);
+      average.survey(local.kept(), local.kept_sums(), [&](std::span<double> values) {
+        worst_place.start(values);
+        worst_place.finish(values);
+      });
+      shortfalls.push_back(average.shortfall());
+    }
+    found.count_in(shortfalls);
+    return found;
+  }
+
+  Convergence convergence_of_planes() {
     finish_sample();
     return judge(
         settings, sampler.windows(),
@@ -42,6 +59,8 @@ struct Observers::State {
   Reduction pressure_sum{team, Reduction::Over::job, Reduction::To::all, 1, 0};
   Reduction height_sum{team, Reduction::Over::job, Reduction::To::all,
                        most_values_to_judge(settings.grid), 0};
+  Reduction worst_place{team, Reduction::Over::job, Reduction::To::all, 0, 2};
+  std::vector<Shortfall> shortfalls;  // behind the last `convergence`
   bool was_rounded = true;
   bool records_given = false;
   bool ends_job = false;
@@ -104,7 +123,10 @@ ObservedState Observers::state(const Flow& flow) {
   ObservedState observed{.convergence = encode(state_->convergence())};
   observed.arrays = state_->sampler.arrays();
   state_->pressure_sum.finish(mean_pressure);
-  observed.scalars = ObservedSummary{state_->sampler.windows(), mean_pressure[0]}.encoded();
+  observed.scalars = ObservedSummary{.windows = state_->sampler.windows(),
+                                     .mean_pressure = mean_pressure[0],
+                                     .shortfalls = state_->shortfalls}
+                         .encoded();
 
   if (state_->recorder.index().instants > 0) {
     observed.records_scalars = state_->recorder.index().encoded();

@@ -18,28 +18,7 @@ void add_scaled(double* __restrict to, double factor, const double* __restrict f
   for (Index n = 0; n < count; ++n) to[n] += factor * from[n];
 }
 
-// The stretches of one row that go into another. A range of columns that is shifted round the
-// periodic box meets another in two at the most.
-class Runs {
- public:
-  void append(Index to, Index from, Index count) {
-    const auto goes_on = [&](const Run& run) {
-      return run.to + run.count == to && run.from + run.count == from;
-    };
-    if (size_ == 0 || !goes_on(runs_.at(size_ - 1))) runs_.at(size_++) = {to, from, 0};
-    runs_.at(size_ - 1).count += count;
-  }
-  void add(double* to, double factor, const double* from) const {
-    for (const Run& run : runs_) add_scaled(to + run.to, factor, from + run.from, run.count);
-  }
-
- private:
-  struct Run {
-    Index to, from, count;
-  };
-  std::array<Run, 2> runs_{};
-  std::size_t size_ = 0;
-};
+static_assert(kMostSignals <= LineShifter::kMostValues);
 
 // Neighbouring places' records lie too far apart for the processor to foresee them.
 constexpr Index kPlacesAhead = 6;
@@ -60,28 +39,15 @@ LocalSampler::LocalSampler(const Case& settings, Index number, Team& team)
     : settings_(settings),
       team_(team),
       shape_(settings, number),
-      heights_in_round_(
-          ceil_div(kValuesInRound, values_ * ceil_div(columns_, team.layout.in_x()) *
-                                       ceil_div(shape_.places.z.size(), team.layout.in_z()))),
+      heights_in_round_(ceil_div(
+          kValuesInRound,
+          values_ * ceil_div(columns_, team.layout.in_x()) *
+              ceil_div(shifts_ ? settings.grid.nz : shape_.places.z.size(), team.layout.in_z()))),
       along_x_(team, team.layout.along_x(team.rank()), kValuesInRound),
       along_z_(team, team.layout.along_z(team.rank()), kValuesInRound),
       sums_(kept_.size() * shape_.width),
-      bits_(kept_.y.size()) {}
-
-// Products are interpolated, and not the signals before them, so no small eddy is smoothed away.
-// Lagrange's six nodes keep the mean's own slope and curvature out of the variances.
-LocalSampler::Shift LocalSampler::shift_at(double time) const {
-  if (!shape_.wanted.keeps_x) return {};
-  const double position = -terms::distance_travelled(settings_, time) / settings_.grid.dx();
-  Shift shift{static_cast<Index>(std::floor(position)) - (kMostNodes / 2 - 1), kMostNodes};
-  for (Index node = 0; node < kMostNodes; ++node) {
-    shift.weights.at(node) = 1;
-    for (Index other = 0; other < kMostNodes; ++other)
-      if (other != node)
-        shift.weights.at(node) *= (position - static_cast<double>(shift.first + other)) /
-                                  static_cast<double>(node - other);
-  }
-  return shift;
+      bits_(kept_.y.size()) {
+  if (shifts_) shifter_.emplace(settings, team, shape_.signals, kValuesInRound);
 }
 
 Range LocalSampler::columns_at(Index x_place) const {
@@ -97,35 +63,28 @@ Box LocalSampler::lines_of(Rank rank) const {
   return lines;
 }
 
-bool LocalSampler::reaches(Range columns, const Shift& shift, Index m) const {
-  const Index more = shift.nodes - 1;
-  return wrap(m + shift.first + more - columns.begin, columns_) < columns.size() + more;
-}
-
-View LocalSampler::view_of(std::vector<double>& values, const Box& places) const {
-  values.assign(places.size() * values_, 0);
+View LocalSampler::view_of(std::vector<double>& values, const Box& places, Index each) {
+  values.assign(places.size() * each, 0);
   return View::packed(values.data(),
-                      {places.y, places.z, {places.x.begin * values_, places.x.end * values_}});
+                      {places.y, places.z, {places.x.begin * each, places.x.end * each}});
 }
 
-void LocalSampler::add(const Flow& flow, double mean_pressure, const Windows& windows,
-                       double weight) {
-  const Shift shift = shift_at(flow.time);
+void LocalSampler::add(const Flow& flow, double mean_pressure, const ScalarLevels& levels,
+                       const Windows& windows, double weight) {
+  Origins origins{mean_pressure, {}};
+  for (Index n = 0; n < std::ssize(settings_.scalars); ++n)
+    origins.scalars.at(n) = origin_of(settings_.scalars[n]) +
+                            (shape_.is_about_level(settings_, windows, n) ? levels.at(n) : 0);
   const Index slot = (windows.count() - 1) / shape_.windows_in_slot;
   for (Index first = shape_.places.y.begin; first < shape_.places.y.end;
        first += heights_in_round_) {
     const Range heights = shape_.places.y.intersect({first, first + heights_in_round_});
-    const View cells = view_of(cells_, {heights, kept_.z, columns_at(team_.x_place())});
-    team_.threads.for_each(heights.size(), [&](Index n, int) {
-      if (flow.u.form().is_float)
-        read_plane<float>(flow, mean_pressure, first + n, cells);
-      else
-        read_plane<double>(flow, mean_pressure, first + n, cells);
-    });
-    send_along_x(cells, shift);
+    const View cells = view_of(cells_, {heights, kept_.z, columns_at(team_.x_place())}, values_);
+    read_cells(flow, origins, cells);
+    send_along_x(cells);
     const Box places = at_heights(lines_of(team_.rank()), heights);
-    const View lines = view_of(lines_, places);
-    receive_along_x(places, lines, shift);
+    const View lines = view_of(lines_, places, values_);
+    receive_along_x(places, lines);
     if (!shape_.wanted.keeps_z) sum_along_z(lines);
     const Range own = kept_.y.intersect(heights);
     team_.threads.for_each(
@@ -133,100 +92,107 @@ void LocalSampler::add(const Flow& flow, double mean_pressure, const Windows& wi
   }
 }
 
+void LocalSampler::read_cells(const Flow& flow, const Origins& origins, const View& cells) {
+  const Box block = at_heights(flow.u.box(), cells.box.y);
+  const Index in_line = block.x.size() * shape_.signals;
+  // Unless they are shifted, each thread needs only one line of signals at a time.
+  signals_.resize(in_line * (shifts_ ? block.y.size() * block.z.size() : team_.threads.size()));
+  const auto for_each_line = [&](const auto&... visit) {
+    team_.threads.for_each(block.y.size(), [&](Index n, int thread) {
+      for (Index row = 0; row < block.z.size(); ++row) {
+        double* const line = &signals_[in_line * (shifts_ ? n * block.z.size() + row : thread)];
+        (visit(block.y.begin + n, block.z.begin + row, line), ...);
+      }
+    });
+  };
+  const auto read = [&](Index j, Index k, double* line) {
+    if (flow.u.form().is_float)
+      read_line<float>(flow, origins, j, k, line);
+    else
+      read_line<double>(flow, origins, j, k, line);
+  };
+  const auto add = [&](Index j, Index k, const double* line) {
+    add_line(line, block.x.size(), cells.line(j, shape_.wanted.keeps_z ? k : 0));
+  };
+  if (!shifter_) return for_each_line(read, add);
+  for_each_line(read);
+  shifter_->shift(signals_, flow.time);
+  for_each_line(add);
+}
+
 template <class Real>
-void LocalSampler::read_plane(const Flow& flow, double mean_pressure, Index j,
-                              const View& cells) const {
-  const Box& block = flow.u.box();
+void LocalSampler::read_line(const Flow& flow, const Origins& origins, Index j, Index k,
+                             double* to) const {
   const Index scalars = std::ssize(settings_.scalars);
   const std::array profiles{flow.u.profile_at(j) + settings_.flow.frame_velocity, 0.0,
-                            flow.w.profile_at(j), flow.p.profile_at(j) - mean_pressure};
+                            flow.w.profile_at(j), flow.p.profile_at(j) - origins.pressure};
+  const auto line = [&](const SplitView& field, Index up = 0, Index aside = 0) {
+    return std::get<BasicView<const Real>>(field.fluctuation).line(j + up, k + aside);
+  };
+  const std::array behind{line(flow.u), line(flow.v), line(flow.w)};
+  const std::array ahead{line(flow.u) + 1, line(flow.v, 1), line(flow.w, 0, 1)};
+  const Real *p = line(flow.p), *p_before = line(flow.p_before);
+  std::array<const Real*, kMostScalars> of_scalar{};
   std::array<double, kMostScalars> levels{};
-  for (Index n = 0; n < scalars; ++n)
-    levels[n] = flow.scalars[n].profile_at(j) - origin_of(settings_.scalars[n]);
-
-  for (Index k = block.z.begin; k < block.z.end; ++k) {
-    const auto line = [&](const SplitView& field, Index up = 0, Index aside = 0) {
-      return std::get<BasicView<const Real>>(field.fluctuation).line(j + up, k + aside);
-    };
-    const std::array behind{line(flow.u), line(flow.v), line(flow.w)};
-    const std::array ahead{line(flow.u) + 1, line(flow.v, 1), line(flow.w, 0, 1)};
-    const Real *p = line(flow.p), *p_before = line(flow.p_before);
-    std::array<const Real*, kMostScalars> of_scalar{};
-    for (Index n = 0; n < scalars; ++n) of_scalar[n] = line(flow.scalars[n]);
-
-    double* to = cells.line(j, shape_.wanted.keeps_z ? k : 0);
-    for (Index i = 0; i < block.x.size(); ++i, to += by_x_ ? values_ : 0) {
-      std::array<double, kSignalsOfFlow> signals;
+  for (Index n = 0; n < scalars; ++n) {
+    of_scalar[n] = line(flow.scalars[n]);
+    levels[n] = flow.scalars[n].profile_at(j) - origins.scalars[n];
+  }
+  for (Index i = 0; i < flow.u.box().x.size(); ++i, to += shape_.signals) {
 #pragma GCC unroll 3
-      for (int c = 0; c < kComponents; ++c) {
-        const double lower = behind[c][i], upper = ahead[c][i];
-        signals[kOfU + c] = profiles[c] + (upper + lower) / 2;
-        signals[kRiseOfU + c] = (upper - lower) / 2;
-      }
-      const double newer = p[i];
-      signals[kOfP] = profiles[kOfP] + newer + flow.p_weight * (newer - p_before[i]);
+    for (int c = 0; c < kComponents; ++c) {
+      const double lower = behind[c][i], upper = ahead[c][i];
+      to[kOfU + c] = profiles[c] + (upper + lower) / 2;
+      to[kRiseOfU + c] = (upper - lower) / 2;
+    }
+    const double newer = p[i];
+    to[kOfP] = profiles[kOfP] + newer + flow.p_weight * (newer - p_before[i]);
+    for (Index n = 0; n < scalars; ++n) to[kSignalsOfFlow + n] = levels[n] + of_scalar[n][i];
+  }
+}
+
+void LocalSampler::add_line(const double* __restrict signals, Index count,
+                            double* __restrict to) const {
+  for (Index i = 0; i < count; ++i, signals += shape_.signals, to += by_x_ ? values_ : 0) {
 #pragma GCC unroll 7
-      for (Index n = 0; n < kSignalsOfFlow; ++n) to[n] += signals[n];
-      double* product = to + shape_.signals;
+    for (Index n = 0; n < kSignalsOfFlow; ++n) to[n] += signals[n];
+    double* product = to + shape_.signals;
 #pragma GCC unroll 7
-      for (const auto [a, b] : kProductsOfFlow) {
-        const double rise = a == b && a < kOfP ? signals[kRiseOfU + a] : 0;
-        *product++ += signals[a] * signals[b] + rise * rise;
-      }
-      for (Index n = 0; n < scalars; ++n) {
-        const double scalar = levels[n] + of_scalar[n][i];
-        to[kSignalsOfFlow + n] += scalar;
-        for (const double other : {signals[kOfU], signals[kOfV], signals[kOfW], scalar})
-          *product++ += scalar * other;
-      }
+    for (const auto [a, b] : kProductsOfFlow) {
+      const double rise = a == b && a < kOfP ? signals[kRiseOfU + a] : 0;
+      *product++ += signals[a] * signals[b] + rise * rise;
+    }
+    for (Index n = kSignalsOfFlow; n < shape_.signals; ++n) {
+      to[n] += signals[n];
+      for (const double other : {signals[kOfU], signals[kOfV], signals[kOfW], signals[n]})
+        *product++ += signals[n] * other;
     }
   }
 }
 
-// A message runs over the heights, the rows, and the columns that the sender reaches.
-void LocalSampler::send_along_x(const View& cells, const Shift& shift) {
-  const Range own = columns_at(team_.x_place());
+// A message runs over the heights, the rows, and the sender's columns.
+void LocalSampler::send_along_x(const View& cells) {
   send_to_each(along_x_, [&](Index member) {
     const Box wanted =
         at_heights(lines_of(team_.layout.rank(member, team_.z_place())), cells.box.y);
-    std::array<Runs, kMostNodes> of_nodes;
-    Index in_row = 0;
-    for (Index m = wanted.x.begin; m < wanted.x.end; ++m) {
-      if (!reaches(own, shift, m)) continue;
-      for (Index node = 0; node < shift.nodes; ++node)
-        if (const Index i = wrap(m + shift.first + node, columns_); own.contains(i))
-          of_nodes.at(node).append(in_row, (i - own.begin) * values_, values_);
-      in_row += values_;
-    }
-    const Index in_plane = wanted.z.size() * in_row;
-    Message message = team_.mesh.allocate_doubles(wanted.y.size() * in_plane);
-    team_.threads.for_each(in_plane > 0 ? wanted.y.size() : 0, [&](Index n, int) {
-      double* to = message.doubles().data() + n * in_plane;
-      for (Index k = wanted.z.begin; k < wanted.z.end; ++k, to += in_row) {
-        std::fill_n(to, in_row, 0.0);
-        for (Index node = 0; node < shift.nodes; ++node)
-          of_nodes.at(node).add(to, shift.weights.at(node), cells.line(wanted.y.begin + n, k));
-      }
-    });
-    return message;
+    const bool has_any = !wanted.empty() && wanted.x.contains(columns_at(team_.x_place()).begin);
+    return team_.mesh.copy_of(has_any ? std::span(cells.line(wanted.y.begin, wanted.z.begin),
+                                                  wanted.y.size() * cells.stride_y)
+                                      : std::span<double>());
   });
 }
 
-void LocalSampler::receive_along_x(const Box& places, const View& lines, const Shift& shift) {
+void LocalSampler::receive_along_x(const Box& places, const View& lines) {
   receive_from_each(along_x_, received_);
   team_.threads.for_each(places.y.size(), [&](Index n, int) {
     for (Index member = 0; member < along_x_.size(); ++member) {
       const std::span<const double> message = received_[member].doubles();
       if (message.empty()) continue;
-      Runs runs;
-      Index in_row = 0;
-      for (Index m = places.x.begin; m < places.x.end; ++m)
-        if (reaches(columns_at(member), shift, m))
-          runs.append((m - places.x.begin) * values_, std::exchange(in_row, in_row + values_),
-                      values_);
+      const Range columns = columns_at(member);
+      const Index in_row = columns.size() * values_;
       const double* from = message.data() + n * places.z.size() * in_row;
       for (Index k = places.z.begin; k < places.z.end; ++k, from += in_row)
-        runs.add(lines.line(places.y.begin + n, k), 1, from);
+        add_scaled(&lines(places.y.begin + n, k, columns.begin * values_), 1, from, in_row);
     }
   });
   received_.clear();

@@ -74,6 +74,17 @@ LineSpectra spectrogram(const SpectraRecipe& recipe, const Case& settings, Team&
           grid.ny() * cells_across(grid, axis) / line_stride(settings, axis)};
 }
 
+ScalarLevels levels_of(const Flow& flow, const Case& settings) {
+  ScalarLevels levels{};
+  const Grid& grid = settings.grid;
+  for (std::size_t n = 0; n < settings.scalars.size(); ++n) {
+    const double origin = origin_of(settings.scalars[n]);
+    for (Index j = 0; j < grid.ny(); ++j)
+      levels.at(n) += grid.dy(j) / height_of(grid) * (flow.scalars[n].profile_at(j) - origin);
+  }
+  return levels;
+}
+
 }  // namespace
 
 Sampler::Sampler(const Case& settings, Team& team)
@@ -156,10 +167,11 @@ void Sampler::sample(const Flow& flow, double weight) {
   sampled_ = flow.step;
   weight_ = weight;
   costly_ = windows_.makes_costly(settings_, flow.time, weight);
-  windows_.add(settings_, flow.time, weight_, costly_);
+  const ScalarLevels levels = locals_.empty() ? ScalarLevels{} : levels_of(flow, settings_);
+  windows_.add(settings_, flow.time, weight_, costly_, levels);
   next_hop_ = Hop::send_spectrogram_lines;
 
-  add_to_local_averages(flow);
+  add_to_local_averages(flow, levels);
   keep_profiles(flow);
   for (LineSpectra& spectra : spectra_) {
     spectra.read(flow);
@@ -183,13 +195,13 @@ void Sampler::sample(const Flow& flow, double weight) {
   flow_sampler_.add_costly(flow);
 }
 
-void Sampler::add_to_local_averages(const Flow& flow) {
+void Sampler::add_to_local_averages(const Flow& flow, const ScalarLevels& levels) {
   if (!pressure_sum_) return;
   const double newer = pressure_mean_.own_part(flow.p);
   std::array mean{newer + flow.p_weight * (newer - pressure_mean_.own_part(flow.p_before))};
   pressure_sum_->start(mean);
   pressure_sum_->finish(mean);
-  for (LocalSampler& local : locals_) local.add(flow, mean[0], windows_, weight_);
+  for (LocalSampler& local : locals_) local.add(flow, mean[0], levels, windows_, weight_);
 }
 
 // The spectra at the chosen heights are of u in the walls' frame, of p's fluctuation, and of each

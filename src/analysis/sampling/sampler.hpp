@@ -37,6 +37,7 @@ class Sampler {
   ConstView sums_of(Statistic statistic);
 
   const Windows& windows() const { return windows_; }
+  const std::vector<LocalSampler>& locals() const { return locals_; }
 
   // Of all that rests between steps, but for the running sums, which are too large to read so
   // often.
@@ -57,7 +58,7 @@ class Sampler {
   };
 
   void sample(const Flow& flow, double weight);
-  void add_to_local_averages(const Flow& flow);
+  void add_to_local_averages(const Flow& flow, const ScalarLevels& levels);
   void keep_profiles(const Flow& flow);
   void start_plane_means();
   void add_about_plane_means();

@@ -5,6 +5,7 @@
 
 #include <cmath>
 #include <limits>
+#include <numbers>
 
 #include "analysis/statistics/course.hpp"
 #include "analysis/statistics/own_heights.hpp"
@@ -14,6 +15,7 @@
 #include "analysis/statistics/withheld.hpp"
 #include "base/json.hpp"
 #include "base/portable_math.hpp"
+#include "case/relief.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -38,8 +40,8 @@ constexpr double kGainOfACutPastHalf = 4;
 constexpr Index kShortBatchesInOne = 3;
 constexpr double kMarginOfFloor = 1.1, kLackOfOneTurnover = 0.2;
 
-// When the bulk veers, the flow at the walls and their stress follow it by about this part.
-constexpr double kVeerAtWall = 0.5;
+// With fewer, a drift could hide in the fit of a pulsation.
+constexpr Index kFewestPulsedWindows = 16;
 
 constexpr double kUsualFrictionError = 0.005;
 constexpr double kLeastBalanceLimit = 0.02;
@@ -47,6 +49,9 @@ constexpr double kLeastBalanceLimit = 0.02;
 // A flow is laminar if its mean square of v is under this share of the turnover speed's square.
 // Turbulence has about a half.
 constexpr double kQuiet = 1e-6;
+// Whatever stands in a steady flow gives it a v too. Its profile of vv then changes by less than
+// this share from one turnover to the next, where that of turbulence changes by several per cent.
+constexpr double kFrozen = 3e-4;
 // No sheared flow stays turbulent below this Reynolds number. Couette flow's limit is the lowest.
 constexpr double kSurelyLaminarReynolds = 300;
 
@@ -60,10 +65,8 @@ bool asks_for_laminar_flow(const Case& settings) {
          (settings.initial.kind == StartKind::laminar || (slow && convective_speed(settings) == 0));
 }
 
-// Whether the mean friction must balance the case's pressure gradient, and so is no result.
-bool has_known_friction(const Case& settings, double time) {
-  return pressure_gradient_at(steady_at(settings, time), 0) != 0 && !has_skewed_stress(settings) &&
-         !terms::traits_of(settings).is_local;
+bool has_obstacles(const Case& settings) {
+  return relief_of(settings).exists() || terms::traits_of(settings).is_local;
 }
 
 class Judge {
@@ -78,6 +81,7 @@ class Judge {
           (span.to && window.first_time > *span.to))
         continue;
       places_.push_back(place);
+      sampled_.push_back(window);
       weights_.push_back(window.weight);
     }
     if (places_.empty()) return {.verdict = "Not converged: there are no samples yet."};
@@ -89,6 +93,8 @@ class Judge {
     const bool may_cut = !span.from && !settings_.statistics.start_time;
     if (may_cut && found_.turnovers >= kFewestTurnoversToCut) leave_out_transient();
     measure_errors();
+    find_ramped_scalars();
+    is_frozen_ = is_frozen();
     found_.stress_balance_error = stress_balance_error();
     decide();
     if (may_keep_a_pattern_of_rolls(settings_)) found_.friction_error.reset();
@@ -141,13 +147,13 @@ class Judge {
                      : convection_until(settings_, found_.total.last_time);
   }
 
-  PulseFit pulse() const { return {settings_, windows_, std::span(places_).subspan(kept_.begin)}; }
-
   void average_from(Index first) {
     kept_ = {first, std::ssize(places_)};
     found_.windows = {places_[first], places_.back() + 1};
     found_.total = windows_.total(found_.windows);
-    course_ = Course(settings_, weights_, pulse().levelled(totals_, places_));
+    pulse_ = PulseFit(settings_, {sampled_.begin() + first, sampled_.end()});
+    found_.estimator = {pulse_, 0};
+    course_ = Course(settings_, weights_, levelled(totals_, sampled_, pulse_, settings_));
     stress_ = stress_along_mean();
     found_.friction_velocity = std::sqrt(stress_.mean(kept_));
     found_.re_tau = found_.friction_velocity / settings_.flow.viscosity;
@@ -155,8 +161,8 @@ class Judge {
     // Steps that were given up for a new realisation lie within the span, but have no samples.
     const double sampled =
         found_.total.weight * static_cast<double>(settings_.statistics.every_steps);
-    found_.turnovers =
-        std::min(found_.total.last_time - found_.total.first_time, sampled) * turnover_speed_;
+    duration_ = std::min(found_.total.last_time - found_.total.first_time, sampled);
+    found_.turnovers = duration_ * turnover_speed_;
   }
 
   double scale_of(const Watched& watched) const {
@@ -196,7 +202,7 @@ class Judge {
       names.push_back(name);
       clauses.push_back(fmt::format("{} is {}", name, change > 0 ? "rising" : "falling"));
     };
-    if (found_.batches > 0) {
+    if (found_.batches() > 0) {
       // The part of the driving force that the friction does not yet balance, and the part of a
       // scalar's flux that stays in the fluid.
       InPlane gain{};
@@ -218,7 +224,7 @@ class Judge {
           value = portable::log(std::max(value, std::numeric_limits<double>::min()));
       }
       for (const Watched& watched : all)
-        if (watched.series.drifts(kept_, found_.batches, scale_of(watched)))
+        if (watched.series.drifts(kept_, found_.batches(), scale_of(watched)))
           note(watched.name, watched.series.change(kept_));
     }
     for (const Watched& watched : settling_)
@@ -228,13 +234,51 @@ class Judge {
 
   // v has no mean over a plane, so whatever the mean flow does, its energy is that of eddies.
   bool is_quiet(double vv) const { return vv < kQuiet * turnover_speed_ * turnover_speed_; }
-  bool is_laminar() const { return is_quiet(course_.vv.values.back()); }
+  bool is_laminar() const { return is_frozen_ || is_quiet(course_.vv.values.back()); }
+
+  // The fewest windows before that one that last a turnover. There may be none.
+  Range turnover_before(Index end) const {
+    for (Index first = end - 1; first >= places_.front(); --first)
+      if (const Window run = windows_.total({first, end});
+          (run.last_time - run.first_time) * turnover_speed_ >= 1)
+        return {first, end};
+    return {};
+  }
+
+  // Steady rolls count as convection, with obstacles or without.
+  bool is_frozen() const {
+    if (!sheared_ || !has_obstacles(settings_) ||
+        convection_in(settings_, sampled_.back().first_time, sampled_.back().last_time) > 0)
+      return false;
+    const Range later = turnover_before(places_.back() + 1), earlier = turnover_before(later.begin);
+    if (earlier.empty()) return false;
+    std::array change{own_.change_of_vv(windows_, earlier, later)};
+    sum_(change);
+    return change[0] < kFrozen * height_of(settings_.grid) * course_.vv.values.back();
+  }
+
+  void find_ramped_scalars() {
+    constexpr double kRounding = 1e-6;
+    const Window& span = found_.total;
+    for (std::size_t n = 0; n < settings_.scalars.size(); ++n) {
+      const ScalarSettings scalar = settings_.scalars[n].within(span.first_time, span.last_time);
+      if ((scalar.values[0] || scalar.values[1]) && !scalar.has_unsteady_walls()) continue;
+      const Series all =
+          course_.series_of([&](const WindowTotals& own) { return own.scalars.at(n).sum; });
+      const auto sums = std::span(all.values).subspan(kept_.begin);
+      found_.is_ramped.at(n) =
+          (std::ranges::is_sorted(sums) || std::ranges::is_sorted(sums, std::greater())) &&
+          std::abs(sums.back() - sums.front()) > kRounding * scalar_spread(settings_, scalar);
+    }
+  }
 
   std::string why_laminar() const {
     const StartKind start = settings_.initial.kind;
     const bool disturbed =
         sheared_ && (start == StartKind::turbulent || start == StartKind::synthetic);
-    if (disturbed || !is_quiet(std::ranges::max(course_.vv.values)))
+    const bool was_stirred =
+        is_frozen_ ? start != StartKind::rest : !is_quiet(std::ranges::max(course_.vv.values));
+    if (disturbed || was_stirred)
       return sheared_ ? "the turbulence has died away, and the flow is laminar"
                       : "the convection has died away";
     return sheared_ ? "the flow is laminar, and turbulence has not begun; start it as "
@@ -243,72 +287,70 @@ class Judge {
                       "noise, and a high enough Rayleigh number";
   }
 
+  // Under rotation about y, a free bulk and the friction swing together, for half an inertial
+  // period or until the friction has used the bulk up. Shorter batches are not independent.
+  Index count_batches() const {
+    const Index most = std::min(
+        {kMostBatches, kept_.size(), static_cast<Index>(found_.turnovers / kTurnoversInABatch)});
+    if (most < kFewestBatches) return 0;
+    const double coriolis = 2 * std::abs(settings_.flow.rotation[kV]);
+    if (coriolis == 0 || course_.free_bulks.size() < 2) return most;
+    const InPlane bulk{course_.free_bulks[0].series.mean(kept_),
+                       course_.free_bulks[1].series.mean(kept_)};
+    const double memory =
+        std::min(std::numbers::pi / coriolis,
+                 height_of(settings_.grid) * norm(bulk) / (friction_walls_ * stress_.mean(kept_)));
+    return static_cast<Index>(
+        std::clamp<double>(duration_ / memory, kFewestBatches, static_cast<double>(most)));
+  }
+
+  // Whether the mean friction must balance the case's pressure gradient, and so is no result.
+  bool has_known_friction() const {
+    const auto is_pushed = [](const WindowTotals& own) { return own.thrust != InPlane{}; };
+    return sheared_ && !has_skewed_stress(settings_) && std::ranges::none_of(totals_, is_pushed) &&
+           pressure_gradient_at(steady_at(settings_, found_.total.last_time), 0) != 0;
+  }
+
+  bool tests_bulk() const {
+    return found_.bulk_error && (has_known_friction() || found_.bulk_error > found_.friction_error);
+  }
+  double tested_error() const {
+    return (tests_bulk() ? found_.bulk_error : found_.friction_error).value_or(0);
+  }
+
+  // Returns the error that the verdict then tests.
+  double use_batches(Index count, double widening = 1) {
+    const Estimator& estimator = found_.estimator = {pulse_, count, widening};
+    if (estimator.batches() == 0) return 0;
+    found_.wandering = {settings_, estimator, std::span(totals_).subspan(kept_.begin), found_.total,
+                        duration_};
+    if (has_known_friction() || (!settings_.flow.bulk_velocity && found_.wandering.flows_through()))
+      found_.bulk_error = found_.wandering.speed_error();
+    const double friction = judged(judged_series().mean(kept_));
+    found_.friction_error = estimator.error_of([&](Index batch) {
+      return judged(judged_series().mean(kept_, estimator.pieces_in(batch))) / friction;
+    });
+    return tested_error();
+  }
+
   void measure_errors() {
     if (!has_something_to_judge()) return;
     const double mean = judged_series().mean(kept_);
     if (kept_.size() > 1)
       found_.drift = judged_series().change(kept_) / ((sheared_ ? 2 : 1) * mean);
-    const Index batches = std::min(
-        {kMostBatches, kept_.size(), static_cast<Index>(found_.turnovers / kTurnoversInABatch)});
-    if (batches < kFewestBatches) return;
-    found_.batches = batches;
-    for (Index batch = 0; batch < batches; ++batch)
-      found_.friction_without_batch.push_back(
-          std::sqrt(stress_.mean(kept_, kept_.part(batch, batches))));
-    const auto friction = [&](Range left_out) {
-      return judged(judged_series().mean(kept_, left_out));
-    };
-    // The bulk velocity remembers for longer than a batch lasts, so its own batches would give half
-    // of its error. Its ratio to the friction velocity forgets quickly, and has the same error.
-    const auto bulk = [&](Range left_out) {
-      return course_.free_bulks.front().series.mean(kept_, left_out) / friction(left_out);
-    };
-    const auto error_from = [&](Index count, const auto& estimate) {
-      std::vector<double> estimates(count);
-      for (Index batch = 0; batch < count; ++batch)
-        estimates[batch] = estimate(kept_.part(batch, count));
-      return jackknife_error(estimates) / std::abs(estimate(Range{}));
-    };
-    const bool tests_bulk = sheared_ && has_known_friction(settings_, found_.total.last_time);
-    const auto tested = [&](Range left_out) {
-      return tests_bulk ? bulk(left_out) : friction(left_out);
-    };
-    const double error = error_from(batches, tested);
-    if (settings_.time.until_converged && windows_.allows_for_stopping && error > 0) {
+    const Index batches = count_batches();
+    if (const double error = use_batches(batches);
+        settings_.time.until_converged && windows_.allows_for_stopping && error > 0) {
       const Index count = std::min(kept_.size(), kShortBatchesInOne * batches);
       const double margin =
           kMarginOfFloor + kLackOfOneTurnover * static_cast<double>(count) / found_.turnovers;
-      found_.widening = std::max(1.0, margin * error_from(count, tested) / error);
+      use_batches(batches, std::max(1.0, margin * use_batches(count) / error));
     }
-    if (tests_bulk) found_.bulk_error = found_.widening * error;
-    found_.friction_error = found_.widening * error_from(batches, friction);
-    if (!sheared_) return;
+    if (!sheared_ || !found_.friction_error) return;
     found_.re_tau_error = *found_.friction_error * found_.re_tau;
-    if (settings_.flow.rotation[kV] == 0) measure_veer_error();
-  }
-
-  // Only friction holds the bulk along z, which therefore remembers for dozens of turnovers. What
-  // pushes it is the angle between it and the walls' stress, and that forgets quickly.
-  void measure_veer_error() {
-    const double height = height_of(settings_.grid),
-                 stress = kVeerAtWall * friction_walls_ * stress_.mean(kept_);
-    const Series flow = course_.series_of([](const WindowTotals& own) { return own.flow[0]; });
-    const double momentum =
-        std::max(std::abs(flow.mean(kept_)),
-                 height * norm(sliding_velocity(steady_at(settings_, found_.total.last_time))));
-    if (momentum == 0) return;
-    const Series angle = course_.series_of([&](const WindowTotals& own) {
-      return own.flow[1] / momentum - (own.stress[0][1] + own.stress[1][1]) / stress;
-    });
-    std::vector<double> estimates(found_.batches);
-    for (Index batch = 0; batch < found_.batches; ++batch)
-      estimates[batch] = angle.mean(kept_, kept_.part(batch, found_.batches));
-    // The mean over a few such memories has only this part of a long mean's variance.
-    const double memories = found_.turnovers / turnover_speed_ * stress / momentum;
-    const double part = 1 - (1 - portable::exp(-memories)) / memories;
-    found_.veer_error =
-        found_.widening * jackknife_error(estimates) * std::sqrt(std::max(part, 0.0));
-    found_.speed_past_walls = momentum / height;
+    for (Index batch = 0; batch < batches; ++batch)
+      found_.friction_without_batch.push_back(
+          std::sqrt(stress_.mean(kept_, found_.estimator.pieces_in(batch))));
   }
 
   // The total stress's largest departure from the straight line between the walls. Samples of
@@ -319,7 +361,7 @@ class Judge {
     std::vector<MeanMomentum> means(ny);
     bool along_z = has_skewed_stress(settings_);
     Window joined;
-    for (Index n = kept_.begin; const double gain : pulse().gains()) {
+    for (Index n = kept_.begin; const double gain : found_.estimator.gains()) {
       const Index place = places_[n++];
       own_.add_momentum(place, windows_.all[place], gain, found_.total.weight, means);
       joined.join(windows_.all[place], gain);
@@ -347,13 +389,13 @@ class Judge {
   void decide() {
     const double wanted = settings_.time.until_converged.value_or(kUsualFrictionError);
     const double balance_limit = std::max(kLeastBalanceLimit, 4 * wanted);
-    const double error = found_.bulk_error.value_or(found_.friction_error.value_or(0));
+    const double error = tested_error();
     const double balance = found_.stress_balance_error.value_or(0);
     const double turnovers = found_.turnovers;
 
     // Errors fall as the root of the time. The balance is a rate of change, and falls as the time.
     double needed = kFewestTurnovers;
-    if (found_.batches > 0)
+    if (found_.batches() > 0)
       needed = turnovers * std::max(error * error / (wanted * wanted), balance / balance_limit);
     std::string fault;
     const bool has_scale = has_something_to_judge() && turnover_speed_ > 0;
@@ -365,6 +407,14 @@ class Judge {
     } else if (drive_changes_within(settings_, found_.total.first_time, found_.total.last_time)) {
       fault = "the drive changes within the average";
       needed = std::max(needed, 2 * turnovers);
+    } else if (!pulse_.fault().empty()) {
+      fault = pulse_.fault();
+      const double periods = kFewestPeriods * drives_of(settings_).pulsation.value().period;
+      needed = std::max(needed, pulse_.is_fitted() ? 2 * turnovers : periods * turnover_speed_);
+    } else if (const double period = period_of_cycle(settings_).value_or(0);
+               walls_swing(settings_) && duration_ < period) {
+      fault = "it covers only a part of a period of the walls' oscillation";
+      needed = std::max(needed, period * turnover_speed_);
     } else if (windows_.are_locked_to_walls(settings_, found_.windows, 1)) {
       fault =
           "an earlier release took its samples at the same few phases of the walls' oscillation";
@@ -372,16 +422,20 @@ class Judge {
     } else if (const auto changing = what_is_changing(wanted); !changing.empty()) {
       fault = fmt::format("the flow is still changing: {}", fmt::join(changing, ", "));
       needed = std::max(needed, 2 * turnovers);
-    } else if (found_.batches == 0 && turnovers < kFewestTurnovers) {
+    } else if (found_.batches() == 0 && turnovers < kFewestTurnovers) {
       fault = fmt::format("error bars need {} eddy turnovers", kFewestTurnovers);
-    } else if (found_.batches == 0) {
+    } else if (pulse_.is_fitted() && kept_.size() < kFewestPulsedWindows) {
+      fault = fmt::format("telling a drift from the pulsation needs {} windows with samples",
+                          kFewestPulsedWindows);
+      needed = turnovers * kFewestPulsedWindows / static_cast<double>(kept_.size());
+    } else if (found_.batches() == 0) {
       fault = fmt::format("error bars need {} windows with samples", kFewestBatches);
       needed = turnovers * kFewestBatches / static_cast<double>(kept_.size());
     } else if (error > wanted) {
       fault = fmt::format("the {}'s error is above {:.2g}%",
-                          found_.bulk_error ? "bulk velocity"
-                          : sheared_        ? "friction velocity"
-                                            : "Nusselt number",
+                          tests_bulk() ? "bulk velocity"
+                          : sheared_   ? "friction velocity"
+                                       : "Nusselt number",
                           100 * wanted);
     } else if (balance > balance_limit) {
       fault = fmt::format("the stress balance's error is above {:.2g}%", 100 * balance_limit);
@@ -389,14 +443,11 @@ class Judge {
     found_.converged = fault.empty();
     if (has_scale && !lacks_eddies)
       found_.time_needed = found_.converged ? 0 : (needed - turnovers) / turnover_speed_;
-    found_.verdict = !found_.converged ? fmt::format("Not converged: {}.", fault)
+    found_.remarks = remarks_on_withheld(settings_, found_.batches() > 0);
+    found_.verdict = !found_.converged ? text_of({fault, found_.time_needed}, found_.batches() > 0)
                      : is_laminar()    ? "Converged to a laminar flow."
                                        : "Converged.";
-    if (found_.time_needed > 0)
-      found_.verdict +=
-          fmt::format(" It needs {} {:.0f} more time units.",
-                      found_.batches > 0 ? "about" : "at least", std::ceil(*found_.time_needed));
-    found_.verdict += remarks_on_withheld(settings_, found_.batches > 0);
+    found_.verdict += found_.remarks;
   }
 
   const Case& settings_;
@@ -408,26 +459,42 @@ class Judge {
 
   // Of the windows that have samples within the span.
   std::vector<Index> places_;
+  std::vector<Window> sampled_;
   std::vector<double> weights_;
   std::vector<WindowTotals> totals_;
   Range kept_;  // among those
+  PulseFit pulse_;
   Course course_;
   Series stress_;
   std::vector<Watched> settling_;  // those whose transient reaches into the run's second half
 
   double turnover_speed_ = 0;
+  double duration_ = 0;
+  bool is_frozen_ = false;
   Convergence found_;
 };
 
 }  // namespace
 
-InPlane Convergence::least_errors(const Case& settings, Index j, double u) const {
-  const std::size_t side = settings.grid.y(j) > 0 ? 1 : 0;
-  const double past_wall =
-      std::abs(u - wall_velocity_at(settings, side, 0)[0] - total.mean_wall_shifts().at(side)[0]);
-  const double outer = veer_error > 0 ? past_wall / speed_past_walls : 0;
-  return {bulk_error.value_or(0) * past_wall,
-          veer_error * std::lerp(kVeerAtWall, 1.0, outer * outer) * past_wall};
+std::string text_of(const Shortfall& shortfall, bool is_estimate) {
+  std::string text = fmt::format("Not converged: {}.", shortfall.fault);
+  if (shortfall.time_needed > 0)
+    text += fmt::format(" It needs {} {:.0f} more time units.", is_estimate ? "about" : "at least",
+                        std::ceil(*shortfall.time_needed));
+  return text;
+}
+
+void Convergence::count_in(std::span<const Shortfall> of_averages) {
+  const auto worst = std::ranges::max_element(of_averages, {}, [](const Shortfall& own) {
+    return own.fault.empty() ? -1 : own.time_needed.value_or(0);
+  });
+  if (!converged || worst == of_averages.end() || worst->fault.empty()) return;
+  converged = false;
+  time_needed = worst->time_needed;
+  verdict = text_of({fmt::format("the statistics of the whole planes have, but in average {} {}",
+                                 worst - of_averages.begin() + 1, worst->fault),
+                     time_needed}) +
+            remarks;
 }
 
 Index most_values_to_judge(const Grid& grid) {
@@ -437,16 +504,6 @@ Index most_values_to_judge(const Grid& grid) {
 Convergence judge(const Case& settings, const Windows& windows, const OwnSums& own,
                   const SumOverHeights& sum, const TimeSpan& span) {
   return Judge(settings, windows, own, sum).of(span);
-}
-
-double jackknife_error(std::span<const double> estimates) {
-  const auto count = static_cast<double>(estimates.size()), freedom = count - 1;
-  double mean = 0, squares = 0;
-  for (const double estimate : estimates) mean += estimate / count;
-  for (const double estimate : estimates) squares += (estimate - mean) * (estimate - mean);
-  // Within 0.3% of the exact factor, from five batches on.
-  const double student = 1 + 1.25 / freedom + 1.9 / (freedom * freedom);
-  return student * std::sqrt(squares * freedom / count);
 }
 
 void to_json(Json& json, const Convergence& value) {

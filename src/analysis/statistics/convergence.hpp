@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "analysis/statistics/windows.hpp"
+#include "analysis/statistics/wandering.hpp"
 
 namespace millrace::inline analysis {
 
@@ -14,16 +14,24 @@ struct TimeSpan {
   std::optional<double> from, to;
 };
 
+// Why a local average has not converged.
+struct Shortfall {
+  std::string fault;  // a clause, which is empty if it has
+  std::optional<double> time_needed;
+};
+
 struct Convergence {
-  // Of the means of u and w at a place in plane j whose mean u is that. The whole flow wanders with
-  // a bulk velocity that nothing holds, too slowly for a place's own batches to show.
-  InPlane least_errors(const Case& settings, Index j, double u) const;
+  // Until this, the verdict is only that on the whole planes. There is one for each local average.
+  void count_in(std::span<const Shortfall> of_averages);
+  Index batches() const { return estimator.batches(); }  // 0 if it is too short for error bars
 
   Range windows;  // those averaged
   Window total;
   std::optional<double> transient_end;  // if windows before this time were left out unasked
-  Index batches = 0;                    // 0 if the average is too short for error bars
-  double widening = 1;                  // of every error
+  Estimator estimator;                  // its pieces are the windows that have samples
+  Wandering wandering;
+  // Whether its sources or its walls keep each scalar's mean over the volume going one way.
+  std::array<bool, kMostScalars> is_ramped{};
 
   double friction_velocity = 0;
   std::vector<double> friction_without_batch;  // the same, with each batch left out in turn
@@ -34,18 +42,17 @@ struct Convergence {
   // flow without shear, the first two are of the buoyancy's flux over its difference between the
   // walls and the fluid, which is a Nusselt number.
   std::optional<double> friction_error, drift, stress_balance_error;
-  // Relative to the bulk velocity past the walls. Only where a fixed gradient sets the friction, so
-  // that the verdict tests this in its place.
+  // Relative to the bulk velocity past the walls, if that is free. The verdict then tests it.
   std::optional<double> bulk_error;
-  // Of the bulk's direction, in radians, and the speed past the walls to which that refers. Both
-  // are 0 without error bars, or if rotation holds the direction.
-  double veer_error = 0;
-  double speed_past_walls = 0;
 
   bool converged = false;
   std::optional<double> time_needed;  // simulated time; an estimate
   std::string verdict;                // a sentence or two for users
+  std::string remarks;                // its end, which holds whether or not it has converged
 };
+
+// The sentences for one that has a fault.
+std::string text_of(const Shortfall& shortfall, bool is_estimate = true);
 
 // As users see it, under "statistics".
 void to_json(Json& json, const Convergence& value);
@@ -55,15 +62,8 @@ using SumOverHeights = std::function<void(std::span<double>)>;
 // The most values that `judge` sums at once.
 Index most_values_to_judge(const Grid& grid);
 
-// Gives a statistic's stored sums at the caller's heights.
-using OwnSums = std::function<ConstView(Statistic)>;
-
 // All who hold any heights call this together.
 Convergence judge(const Case& settings, const Windows& windows, const OwnSums& own,
                   const SumOverHeights& sum, const TimeSpan& span = {});
-
-// The standard error of a mean, from estimates that each leave out one batch. It is widened by
-// Student's factor, so that twice the error covers the truth 95% of the time with few batches too.
-double jackknife_error(std::span<const double> estimates);
 
 }  // namespace millrace::inline analysis

@@ -31,6 +31,25 @@ double buoyancy_transfer(const WindowTotals& totals, const Case& settings) {
 
 }  // namespace
 
+std::vector<WindowTotals> levelled(std::vector<WindowTotals> totals,
+                                   std::span<const Window> windows, const PulseFit& pulse,
+                                   const Case& settings) {
+  if (!pulse.is_fitted()) return totals;
+  const auto level = [&](const auto& value_in) {
+    std::vector<double> means(totals.size());
+    std::ranges::transform(totals, means.begin(), value_in);
+    const InPlane slopes = pulse.slopes(std::span(means).last(pulse.pieces().size()));
+    for (std::size_t n = 0; n < totals.size(); ++n)
+      value_in(totals[n]) -= dot(slopes, windows[n].mean_pulse(settings));
+  };
+  for (const std::size_t axis : {0, 1}) {
+    level([&](WindowTotals& own) -> double& { return own.flow.at(axis); });
+    for (const std::size_t side : {0, 1})
+      level([&](WindowTotals& own) -> double& { return own.stress.at(side).at(axis); });
+  }
+  return totals;
+}
+
 Course::Course(const Case& settings, std::vector<double> weights, std::vector<WindowTotals> windows)
     : weights_(std::move(weights)), totals_(std::move(windows)) {
   const double height = height_of(settings.grid);

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "analysis/statistics/own_heights.hpp"
+#include "analysis/statistics/pulse.hpp"
 #include "analysis/statistics/series.hpp"
 
 namespace millrace::inline analysis {
@@ -23,6 +24,11 @@ struct ScalarStore {
   Series throughput;
   double rounding;
 };
+
+// Takes a pulsation out of the flow and the stress. `windows` end with the pieces of `pulse`.
+std::vector<WindowTotals> levelled(std::vector<WindowTotals> totals,
+                                   std::span<const Window> windows, const PulseFit& pulse,
+                                   const Case& settings);
 
 class Course {
  public:

@@ -1,5 +1,7 @@
 #include "analysis/statistics/ground_quantities.hpp"
 
+#include <numeric>
+
 #include "analysis/statistics/column.hpp"
 #include "analysis/statistics/wall_quantities.hpp"
 #include "analysis/statistics/walls.hpp"
@@ -23,36 +25,33 @@ constexpr std::array kOfPressure{"moments/p_mean", "moments/pp", "skewness/p", "
 
 // The velocity is 0 in the ground, so a mean over the fluid is that over the plane, over the
 // fluid's share of it.
-void add_fluid_averages(const Ground& ground, std::vector<Quantity>& quantities) {
+void add_fluid_averages(const Averages& averages, std::vector<Quantity>& quantities) {
   const auto column = [](const std::vector<double>& values) {
     return WallNormalColumn(values.data(), values.size());
   };
   const auto of_plane = [&](const char* name) {
     return column(find_quantity(quantities, name)->values);
   };
-  const auto per_share = [&](int c) {
-    WallNormalColumn share = column(ground.components.at(c).open_share);
-    if (c == kV) {
-      share[0] = share[1];
-      share = means(appended(share, 1));
-    }
-    return WallNormalColumn(share.apply([](double open) { return open > 0 ? 1 / open : NAN; }));
-  };
+  const WallNormalColumn share = column(averages.fluid_shares);
+  const WallNormalColumn per = share.apply([](double open) { return open > 0 ? 1 / open : NAN; });
   const auto add = [&](const std::string& name, int power, const WallNormalColumn& values) {
     quantities.push_back({"fluid/" + name, {power, 0}, {std::begin(values), std::end(values)}});
   };
-  const auto add_along = [&](int c, const WallNormalColumn& mean, const char* variance) {
-    const WallNormalColumn per = per_share(c);
-    add(std::string(variance, 1) + "_mean", 1, mean * per);
+  // Whichever mean the plane's variance is about, that of the fluid is about the same.
+  const auto add_along = [&](Powers<> MomentSample::*of, const char* mean, const char* variance) {
+    const WallNormalColumn square =
+        column_of(records_in<MomentSample>(averages(Statistic::moments)),
+                  [&](const MomentSample& at) { return (at.*of).second; });
+    add(std::string(variance, 1) + "_mean", 1, of_plane(mean) * per);
     // Seepage can leave a steady flow's variance just below zero.
     add(variance, 2,
-        WallNormalColumn(per * (of_plane(variance) + mean * mean * (1.0 - per)))
+        WallNormalColumn(per * (of_plane(variance) + (square - of_plane(variance)) * (1.0 - per)))
             .apply([](double value) { return std::max(value, 0.0); }));
   };
-  add("share", 0, column(ground.components[kU].open_share));
-  add_along(kU, of_plane("u_mean"), "uu");
-  add_along(kW, of_plane("moments/w_mean"), "ww");
-  for (const char* name : {"vv", "uv"}) add(name, 2, of_plane(name) * per_share(kV));
+  add("share", 0, share);
+  add_along(&MomentSample::u, "u_mean", "uu");
+  add_along(&MomentSample::w, "moments/w_mean", "ww");
+  for (const char* name : {"vv", "uv"}) add(name, 2, of_plane(name) * per);
 }
 
 // From the mean speed at the top of the logarithmic layer, if that is clear of the crests.
@@ -84,6 +83,58 @@ void add_roughness(const Averages& averages, const Case& settings,
 
 }  // namespace
 
+// The count of the points that are not solid would make a cube one cell too long.
+std::vector<double> fluid_shares_of(const Case& settings) {
+  constexpr double kPlaces = 1 << 20;
+  const auto ground = ground_of(settings);
+  if (!ground) return {};
+  const Grid& grid = settings.grid;
+  const Relief& relief = relief_of(settings);
+  const std::vector<double> heights = coordinate_of(Abscissa::y, settings).values;
+  std::vector<double> shares(grid.ny() + 1);  // at first, of the area whose fluid begins there
+  const auto add = [&](double height, double area) {
+    shares[std::ranges::upper_bound(heights, grid.y_faces.front() + height) - heights.begin()] +=
+        area;
+  };
+  if (relief.has_cubes()) {
+    const auto cover = [&](double spacing) {
+      return spacing > 0 ? std::min(relief.crest / spacing, 1.0) : 1;
+    };
+    const double covered = cover(relief.spacing[0]) * cover(relief.spacing[1]);
+    add(relief.crest, covered);
+    add(0, 1 - covered);
+  } else {
+    const Box period = relief.period(grid);
+    const double in_cell = std::ceil(std::sqrt(kPlaces / static_cast<double>(period.size()))) + 1;
+    const auto place = [&](Index n) { return (static_cast<double>(n) + 0.5) / in_cell; };
+    for (Index k = 0; place(k) < static_cast<double>(period.z.end); ++k)
+      for (Index i = 0; place(i) < static_cast<double>(period.x.end); ++i)
+        add(relief.height_at(grid, place(i) * grid.dx(), place(k) * grid.dz()), 1);
+  }
+  std::partial_sum(shares.begin(), shares.end(), shares.begin());
+  const double all = shares.back();
+  shares.pop_back();
+  for (Index j = 0; j < grid.ny(); ++j)
+    shares[j] = ground->components[kU].open_share[j] > 0 ? shares[j] / all : 0;
+  return shares;
+}
+
+void blank_ratios_in_ground(const Case& settings, std::span<Quantity> quantities) {
+  const auto ground = ground_of(settings);
+  if (!ground) return;
+  for (Quantity& quantity : quantities) {
+    const Abscissa first = quantity.abscissae.front();
+    if (quantity.dimension.velocity != 0 || quantity.dimension.scalar != 0 ||
+        (first != Abscissa::y && first != Abscissa::spectra_y))
+      continue;
+    const std::vector<double> heights = coordinate_of(first, settings).values;
+    const std::size_t width = quantity.values.size() / heights.size();
+    for (std::size_t n = 0; n < heights.size(); ++n)
+      if (ground->components[kU].open_share[cell_at_height(settings.grid, heights[n])] == 0)
+        std::ranges::fill(std::span(quantity.values).subspan(n * width, width), NAN);
+  }
+}
+
 void add_ground_quantities(const Averages& averages, const Case& settings,
                            std::vector<Quantity>& quantities) {
   const auto ground = ground_of(settings);
@@ -91,7 +142,8 @@ void add_ground_quantities(const Averages& averages, const Case& settings,
   for (Quantity& quantity : quantities)
     for (Index j = 0; j < ground->planes && std::ranges::count(kOfPressure, quantity.name) > 0; ++j)
       if (ground->components[kU].open_share[j] < 1) quantity.values[j] = NAN;
-  add_fluid_averages(*ground, quantities);
+  blank_ratios_in_ground(settings, quantities);
+  add_fluid_averages(averages, quantities);
   add_roughness(averages, settings, quantities);
 }
 

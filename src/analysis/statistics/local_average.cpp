@@ -7,13 +7,13 @@
 
 #include "analysis/statistics/flow_sums.hpp"
 #include "analysis/statistics/scalar_quantities.hpp"
+#include "analysis/statistics/withheld.hpp"
 
 namespace millrace::inline analysis {
 namespace {
 
 constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
 constexpr Index kValuesAtOnce = Index{2} << 20;
-constexpr Index kFewestLocalBatches = 4;
 constexpr double kMostError = 0.01;  // of a mean velocity, over the flow's speed
 
 // A term of the fit is left out if the offsets hardly differ, or if it would raise the variance of
@@ -22,6 +22,10 @@ constexpr double kLeastSpread = 1e-6;
 constexpr double kMostLeverage = 25;
 // The samples count as being at the middle of their phase if their mean offset is under this.
 constexpr double kNegligibleOffset = 0.01;
+
+constexpr const char* kBecauseOfRamp =
+    "A scalar's variance is withheld, since it would count the steady change of that scalar's mean "
+    "over the whole box.";
 
 // Coefficients of the powers of the offset.
 using Parabola = std::array<double, kTermsOfParabola>;
@@ -57,6 +61,10 @@ struct Basis {
   bool reaches_middle = true;
 };
 
+Index height_of_place(const Box& places, Index number) {
+  return places.y.begin + number / (places.z.size() * places.x.size());
+}
+
 std::vector<LocalAverage::Named> names_for(const Case& settings) {
   std::vector<LocalAverage::Named> names{
       {"u_mean", {1}}, {"v_mean", {1}}, {"w_mean", {1}}, {"p_mean", {2}}};
@@ -84,6 +92,33 @@ LocalAverage::LocalAverage(const Case& settings, Index number, const Windows& wi
       quantities_(names_for(settings)),
       slots_(windows.slots_within(whole_.windows, shape_.windows_in_slot, &Window::samples)),
       record_(shape_.record) {
+  choose_pieces(windows);
+  without_batch_.resize(batches());
+  for (Named& quantity : quantities_) quantity.why_no_errors = why_no_errors(settings);
+  Window mean;
+  for (std::size_t n = 0; const double gain : estimator_.gains())
+    mean.join(estimator_.pulse().pieces()[n++], gain);
+  for (Index n = 0; n < std::ssize(settings.scalars); ++n) {
+    origins_.at(n) = origin_of(settings.scalars[n]);
+    if (shape_.is_about_level(settings, windows, n)) {
+      origins_.at(n) += mean.levels.at(n) / mean.weight;
+    } else if (whole_.is_ramped.at(n)) {
+      Named& variance =
+          *std::ranges::find(quantities_, group_of(settings.scalars[n]) + "variance", &Named::name);
+      variance.why_no_values = variance.why_no_errors = kBecauseOfRamp;
+    }
+  }
+}
+
+// Under a wave, the mean along x at one phase takes in every phase of the pulsation.
+bool LocalAverage::follows_pulsation() const {
+  const AverageSettings& wanted = shape_.wanted;
+  const auto& pulsation = drives_of(settings_).pulsation;
+  return pulsation && wanted.phases > 1 && wanted.period == pulsation->period &&
+         (wanted.wavenumber == 0 || wanted.keeps_x);
+}
+
+void LocalAverage::choose_pieces(const Windows& windows) {
   const auto total_of = [&](Range slots) {
     return windows.total(
         {slots.begin * shape_.windows_in_slot, slots.end * shape_.windows_in_slot});
@@ -96,17 +131,13 @@ LocalAverage::LocalAverage(const Case& settings, Index number, const Windows& wi
   for (Index slot = slots_.begin; slot < slots_.end; ++slot)
     if (total_of({slot, slot + 1}).weight > total_.weight / static_cast<double>(2 * slots_.size()))
       starts.push_back(starts.empty() ? slots_.begin : slot);
-  const Range full{0, std::ssize(starts)};
   starts.push_back(slots_.end);
-  const double share = total_.weight / whole_.total.weight;
-  const Index count =
-      std::min<Index>(full.size(), std::llround(share * static_cast<double>(whole_.batches)));
-  for (Index batch = 0; batch < count && count >= kFewestLocalBatches; ++batch) {
-    const Range part = full.part(batch, count);
-    batches_.push_back({starts[part.begin], starts[part.end]});
-  }
-  without_batch_.resize(batches_.size());
-  estimates_.resize(batches_.size());
+  std::vector<Window> totals;
+  for (std::size_t n = 1; n < starts.size(); ++n)
+    totals.push_back(total_of(pieces_.emplace_back(Range{starts[n - 1], starts[n]})));
+  estimator_ = whole_.estimator.for_pieces(
+      follows_pulsation() ? PulseFit(totals) : PulseFit(settings_, totals),
+      total_.weight / whole_.total.weight);
 }
 
 bool LocalAverage::evaluate(const double* record, double* quantities) const {
@@ -124,8 +155,7 @@ bool LocalAverage::evaluate(const double* record, double* quantities) const {
       mean += fits[signal][term] * basis.terms[term][0];
     }
     if (signal <= kOfP) *quantities++ = mean;
-    if (signal >= kSignalsOfFlow)
-      *quantities++ = mean + origin_of(settings_.scalars[signal - kSignalsOfFlow]);
+    if (signal >= kSignalsOfFlow) *quantities++ = mean + origins_.at(signal - kSignalsOfFlow);
   }
 
   const auto of_means = [&](Index a, Index b) {
@@ -141,17 +171,18 @@ bool LocalAverage::evaluate(const double* record, double* quantities) const {
   return true;
 }
 
-bool LocalAverage::evaluate(const double* place, Range left_out, std::vector<double>& into) {
+bool LocalAverage::evaluate(const double* place, std::span<const double> gains,
+                            std::vector<double>& into) {
   const Index phases = shape_.wanted.phases, count = std::ssize(quantities_);
   into.assign(phases_shown_ * count, 0);
   bool is_known = true;
   for (Index phase = 0; phase < phases; ++phase) {
     std::ranges::fill(record_, 0);
-    for (Index slot = slots_.begin; slot < slots_.end; ++slot) {
-      if (left_out.contains(slot)) continue;
-      const double* const own = place + (slot * phases + phase) * shape_.record;
-      for (Index n = 0; n < shape_.record; ++n) record_[n] += own[n];
-    }
+    for (std::size_t piece = 0; piece < pieces_.size(); ++piece)
+      for (Index slot = pieces_[piece].begin; slot < pieces_[piece].end; ++slot) {
+        const double* const own = place + (slot * phases + phase) * shape_.record;
+        for (Index n = 0; n < shape_.record; ++n) record_[n] += gains[piece] * own[n];
+      }
     is_known &= evaluate(record_.data(), &into[phase * count]);
     for (Index n = 0; n < count && phases > 1; ++n)
       into[phases * count + n] += into[phase * count + n] / static_cast<double>(phases);
@@ -159,25 +190,38 @@ bool LocalAverage::evaluate(const double* place, Range left_out, std::vector<dou
   return is_known;
 }
 
-// `number` is the place's, among those of the part.
-void LocalAverage::complete(const double* place, Index number, LocalPart& part) {
-  covers_phases_ &= evaluate(place, {}, values_);
+void LocalAverage::complete(const double* place, Index j) {
+  covers_phases_ &= evaluate(place, estimator_.gains(), values_);
   for (Index batch = 0; batch < batches(); ++batch)
-    evaluate(place, batches_[batch], without_batch_[batch]);
+    evaluate(place, estimator_.gains_without(batch), without_batch_[batch]);
+  errors_.resize(values_.size());
+  for (std::size_t n = 0; n < errors_.size(); ++n)
+    errors_[n] = estimator_.error_of([&](Index batch) { return without_batch_[batch][n]; });
+  for (std::size_t first = 0; first < errors_.size(); first += quantities_.size()) {
+    const double* const means = &values_[first];
+    double* const errors = &errors_[first];
+    const auto raise = [&](Index n, double floor) { errors[n] = std::max(errors[n], floor); };
+    const auto [faster, veered] =
+        whole_.wandering.shifts_of_velocity(settings_.grid.y(j), {means[kOfU], means[kOfW]});
+    raise(kOfU, norm(InPlane{faster[0], veered[0]}));
+    raise(kOfW, norm(InPlane{faster[1], veered[1]}));
+    for (Index n = 0, own = kOfP + 1; n < std::ssize(settings_.scalars); ++n, ++own)
+      raise(own, whole_.wandering.shift_of_scalar(n, means[own] - origin_of(settings_.scalars[n])));
+    for (const double error : std::span(errors, kComponents)) {
+      largest_error_ = std::max(largest_error_, error);
+      covers_phases_ &= batches() == 0 || !std::isnan(error);
+    }
+  }
+}
+
+void LocalAverage::give(Index number, LocalPart& part) const {
   const Index count = std::ssize(quantities_);
-  const Index j = part.places.y.begin + number / (part.places.z.size() * part.places.x.size());
   for (Index n = 0; n < phases_shown_ * count; ++n) {
-    for (Index batch = 0; batch < batches(); ++batch) estimates_[batch] = without_batch_[batch][n];
-    double error = batches_.empty() ? kUnknown : whole_.widening * jackknife_error(estimates_);
-    if (const Index own = n % count; own == kOfU || own == kOfW)
-      error = std::max(
-          error, whole_.least_errors(settings_, j, values_[n - own + kOfU])[own == kOfU ? 0 : 1]);
+    const Named& named = quantities_[n % count];
     LocalPart::Numbers& numbers = part.quantities[n % count];
-    numbers.values[n / count * part.places.size() + number] = values_[n];
-    numbers.errors[n / count * part.places.size() + number] = error;
-    if (n % count > kOfW) continue;
-    largest_error_ = std::max(largest_error_, error);
-    covers_phases_ &= batches_.empty() || !std::isnan(error);
+    const Index place = n / count * part.places.size() + number;
+    numbers.values[place] = named.why_no_values.empty() ? values_[n] : kUnknown;
+    numbers.errors[place] = named.why_no_errors.empty() ? errors_[n] : kUnknown;
   }
 }
 
@@ -198,50 +242,68 @@ void LocalAverage::read(ArraySource& arrays, const std::function<void(const Loca
           values.resize(phases_shown_ * places);
           errors.resize(phases_shown_ * places);
         }
-        for (Index place = 0; place < places; ++place)
-          complete(&sums_[place * shape_.width], place, part);
+        for (Index place = 0; place < places; ++place) {
+          complete(&sums_[place * shape_.width], height_of_place(part.places, place));
+          give(place, part);
+        }
         take(part);
       }
 }
 
-double LocalAverage::largest_error() const {
-  if (batches_.empty()) return kUnknown;
+void LocalAverage::survey(const Box& places, const double* sums,
+                          const std::function<void(std::span<double>)>& take_maxima) {
+  for (Index place = 0; place < places.size(); ++place)
+    complete(sums + place * shape_.width, height_of_place(places, place));
+  std::array worst{largest_error_, covers_phases_ ? 0.0 : 1.0};
+  take_maxima(worst);
+  largest_error_ = worst[0];
+  covers_phases_ = worst[1] == 0;
+}
+
+double LocalAverage::relative_error() const {
   return largest_error_ > 0 ? largest_error_ / usual_speed(settings_) : 0;
 }
 
-std::string LocalAverage::fault() const {
-  if (whole_.total.samples == 0) return "there are no samples yet";
+double LocalAverage::largest_error() const {
+  return batches() > 0 && why_no_errors(settings_).empty() ? relative_error() : kUnknown;
+}
+
+Shortfall LocalAverage::shortfall() const {
+  if (whole_.total.samples == 0) return {"there are no samples yet"};
   if (total_.samples == 0)
-    return fmt::format("its sums are kept for {} windows at a time, and the span holds fewer",
-                       shape_.windows_in_slot);
+    return {fmt::format("the sums are kept for {} windows at a time, and the span holds fewer",
+                        shape_.windows_in_slot)};
   if (!covers_phases_)
-    return "the samples do not cover every phase; run for longer, sample more often, or shorten "
-           "the step";
-  if (batches_.empty()) return "it is too short for error bars";
-  if (!whole_.converged) return "the statistics of the whole planes have not converged";
-  const double excess = largest_error() / kMostError;
-  if (excess <= 1) return "";
-  return fmt::format(
-      "the largest error of a mean velocity is {:.2g}% of the flow's speed, which is above {:g}%. "
-      "It needs about {:.0f} more time units",
-      100 * largest_error(), 100 * kMostError,
-      std::ceil((excess * excess - 1) * (total_.last_time - total_.first_time)));
+    return {
+        "the samples do not cover every phase; run for longer, sample more often, or shorten the "
+        "step"};
+  if (const std::string& fault = estimator_.pulse().fault(); !fault.empty()) return {fault};
+  if (batches() == 0) return {"the span is too short for error bars"};
+  if (!whole_.converged) return {"the statistics of the whole planes have not converged"};
+  const double excess = relative_error() / kMostError;
+  if (excess <= 1) return {};
+  return {fmt::format("the largest error of a mean velocity is {:.2g}% of the flow's speed, which "
+                      "is above {:g}%",
+                      100 * relative_error(), 100 * kMostError),
+          (excess * excess - 1) * (total_.last_time - total_.first_time)};
 }
 
 std::string LocalAverage::verdict() const {
-  const std::string why = fault();
-  std::string text = why.empty() ? "Converged." : fmt::format("Not converged: {}.", why);
+  const Shortfall lack = shortfall();
+  std::string text = lack.fault.empty() ? "Converged." : text_of(lack);
   const AverageSettings& wanted = shape_.wanted;
-  const auto is_followed = [&](double period) {
-    return wanted.phases > 1 && wanted.period == period;
-  };
-  const auto& wave = settings_.walls.oscillation;
-  const auto& pulsation = drives_of(settings_).pulsation;
-  const bool stands = wave && wanted.keeps_x && total_.last_time < kLeastSpread * wave->period;
-  if (wave && !stands && !is_followed(wave->period))
-    text += " Its stresses include the walls' oscillation, since it is not by the phases of that.";
-  if (pulsation && !is_followed(pulsation->period))
+  if (const auto& wave = settings_.walls.oscillation) {
+    const bool stands = wanted.keeps_x && total_.last_time < kLeastSpread * wave->period;
+    if (!stands && (wanted.phases == 1 || wanted.period != wave->period))
+      text +=
+          " Its stresses include the walls' oscillation, since it is not by the phases of that.";
+  }
+  if (drives_of(settings_).pulsation && !follows_pulsation())
     text += " Its stresses include the pulsation, since it is not by the phases of that.";
+  if (std::ranges::count(quantities_, kBecauseOfRamp, &Named::why_no_values) > 0)
+    text.append(" ").append(kBecauseOfRamp);
+  if (const std::string_view why = why_no_errors(settings_); batches() > 0 && !why.empty())
+    text.append(" ").append(why);
   return text;
 }
 

@@ -26,6 +26,7 @@ class LocalAverage {
   struct Named {
     std::string name;  // as among the planes' statistics, but without "moments/"
     Dimension dimension;
+    std::string_view why_no_values, why_no_errors;  // as for a Quantity
   };
 
   // It covers the slots that have no sample outside the span of `whole`.
@@ -35,23 +36,32 @@ class LocalAverage {
   // The means of u, v, w, p and the scalars, and then the products.
   const std::vector<Named>& quantities() const { return quantities_; }
   const Window& total() const { return total_; }
-  Index batches() const { return std::ssize(batches_); }  // 0 if it is too short for errors
+  Index batches() const { return estimator_.batches(); }  // 0 if it is too short for errors
 
   // Gives every place once, a few megabytes at a time.
   void read(ArraySource& arrays, const std::function<void(const LocalPart&)>& take);
+  // In place of `read`, for all who hold some places' sums together. `take_maxima` replaces each
+  // value by its greatest among them.
+  void survey(const Box& places, const double* sums,
+              const std::function<void(std::span<double>)>& take_maxima);
 
-  // These three are valid after `read`.
+  // These three are valid after either.
   double largest_error() const;  // of a mean velocity, over the case's usual_speed; or NaN
-  bool is_converged() const { return fault().empty(); }
+  Shortfall shortfall() const;
   std::string verdict() const;
 
  private:
   // Returns false if the samples leave the mean at the middle of the phase unknown.
   bool evaluate(const double* record, double* quantities) const;
   // Gives the quantities of each phase and of their mean, from the slots of one place.
-  bool evaluate(const double* place, Range left_out, std::vector<double>& into);
-  void complete(const double* place, Index number, LocalPart& part);
-  std::string fault() const;
+  bool evaluate(const double* place, std::span<const double> gains, std::vector<double>& into);
+  void choose_pieces(const Windows& windows);
+  // Sets `values_` and `errors_`.
+  void complete(const double* place, Index j);
+  // `number` is the place's, among those of the part.
+  void give(Index number, LocalPart& part) const;
+  bool follows_pulsation() const;
+  double relative_error() const;
 
   const Case& settings_;
   LocalShape shape_;
@@ -60,10 +70,12 @@ class LocalAverage {
   Index phases_shown_ = shape_.wanted.phases + (shape_.wanted.phases > 1 ? 1 : 0);
   Range slots_;
   Window total_;
-  std::vector<Range> batches_;  // of slots
+  std::vector<Range> pieces_;  // of slots
+  Estimator estimator_;
+  ScalarLevels origins_{};  // about which each scalar was summed, in the mean
 
   // Scratch for one place.
-  std::vector<double> sums_, record_, values_, estimates_;
+  std::vector<double> sums_, record_, values_, errors_;
   std::vector<std::vector<double>> without_batch_;
 
   double largest_error_ = 0;

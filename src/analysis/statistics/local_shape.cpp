@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "case/terms/forces.hpp"
 #include "grid/kept_heights.hpp"
 
 namespace millrace::inline analysis {
@@ -38,6 +39,14 @@ std::array<Index, 2> LocalShape::factors_of(Index product) {
   const Index scalar = kSignalsOfFlow + of_scalars / kProductsOfScalar;
   const Index other = of_scalars % kProductsOfScalar;
   return {other <= kOfW ? other : scalar, scalar};
+}
+
+bool LocalShape::is_about_level(const Case& settings, const Windows& windows, Index scalar) const {
+  const ScalarSettings& given = settings.scalars[scalar];
+  if (!windows.has_levels || given.values[0] || given.values[1]) return false;
+  const auto varies = [](const terms::MappedForce& force) { return force.factor.varies(); };
+  return wanted.phases == 1 ||
+         (!given.has_unsteady_walls() && std::ranges::none_of(terms::Forces::of(settings), varies));
 }
 
 // The heights are shared out along each axis that is not kept.

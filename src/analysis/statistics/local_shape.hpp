@@ -39,6 +39,9 @@ struct LocalShape {
 
   // The two signals of a product.
   static std::array<Index, 2> factors_of(Index product);
+  // Whether a scalar is summed about its level at each instant. Between sealed walls that can rise
+  // for ever, which is no fluctuation. It is left in if it may follow the phases.
+  bool is_about_level(const Case& settings, const Windows& windows, Index scalar) const;
   // Those that a rank keeps. It may be empty.
   Box places_of(const Layout& layout, Rank rank) const;
   Index most_values_of_rank(const Layout& layout) const;  // if its pencils are even

@@ -67,6 +67,10 @@ void OwnHeights::add_height(Index j, Index window, const Window& samples,
     const auto [x, z] = sums_at<DragSums<>>(drag_, j, window);
     add_stress(0, {-dy * x / weight, -dy * z / weight});
   }
+  if (!thrust_.box.empty()) {
+    const auto [x, z] = sums_at<DragSums<>>(thrust_, j, window);
+    totals.thrust = less(totals.thrust, {dy * x / weight, dy * z / weight});
+  }
   for (Index n = 0; n < std::ssize(settings_.scalars); ++n) {
     const ScalarSettings& scalar = settings_.scalars[n];
     const double mean = sums_at<ScalarMomentSums<>>(scalars_, j, window, n).s.first / weight;
@@ -108,6 +112,20 @@ void OwnHeights::add_momentum(Index place, const Window& window, double gain, do
     add_force(means[j].drag, drag_);
     add_force(means[j].thrust, thrust_);
   }
+}
+
+double OwnHeights::change_of_vv(const Windows& windows, Range earlier, Range later) const {
+  double change = 0;
+  for (Index j = moments_.box.y.begin; j < moments_.box.y.end; ++j) {
+    const auto mean_in = [&](Range places) {
+      double sum = 0;
+      for (Index place = places.begin; place < places.end; ++place)
+        sum += sums_at<MomentSample>(moments_, j, place).v.second;
+      return sum / windows.total(places).weight;
+    };
+    change += settings_.grid.dy(j) * std::abs(mean_in(later) - mean_in(earlier));
+  }
+  return change;
 }
 
 }  // namespace millrace::inline analysis

@@ -1,10 +1,15 @@
 // What the heights that one process holds add to the numbers by which convergence is judged.
 #pragma once
 
-#include "analysis/statistics/convergence.hpp"
+#include <functional>
+
 #include "analysis/statistics/walls.hpp"
+#include "analysis/statistics/windows.hpp"
 
 namespace millrace::inline analysis {
+
+// Gives a statistic's stored sums at the caller's heights.
+using OwnSums = std::function<ConstView(Statistic)>;
 
 // What each window's sums add up to over the heights.
 struct WindowTotals {
@@ -15,6 +20,7 @@ struct WindowTotals {
   double turbulent_energy, vv, mean_energy;
   InPlane flow;
   std::array<InPlane, 2> stress;
+  InPlane thrust;  // with which the turbines and the maps hold the fluid back
   std::array<Scalar, kMostScalars> scalars;
 };
 
@@ -29,6 +35,8 @@ class OwnHeights {
   // the grid.
   void add_momentum(Index place, const Window& window, double gain, double weight,
                     std::span<MeanMomentum> means) const;
+  // How much the profile of vv differs between two runs of windows, summed over the height.
+  double change_of_vv(const Windows& windows, Range earlier, Range later) const;
 
  private:
   void add_height(Index j, Index window, const Window& samples, WindowTotals& totals) const;

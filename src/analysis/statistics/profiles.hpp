@@ -18,6 +18,8 @@ struct Averages : ByStatistic<std::vector<double>> {
   std::vector<double> swing;
   std::array<InPlane, 2> wall_shifts{};  // as Window::mean_wall_shifts
   bool walls_change = false;             // their velocities, between the first sample and the last
+  double first_time = 0, last_time = 0;
+  std::vector<double> fluid_shares;  // as fluid_shares_of gives them
 
   // The mean of u and w without that.
   InPlane steady_velocity(Index j) const {

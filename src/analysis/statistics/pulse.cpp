@@ -1,32 +1,48 @@
 // journal/pulsating-verdicts.md has the measurements behind this.
 #include "analysis/statistics/pulse.hpp"
 
+#include <fmt/format.h>
+
+#include "case/scales.hpp"
+
 namespace millrace::inline analysis {
 namespace {
 
-// With fewer, the fit could not tell the pulsation from a drift, or from noise.
-constexpr double kFewestPeriods = 4;
-constexpr Index kFewestWindows = 16;
+constexpr double kRounding = 1e-12;
+// The factor by which an exact fit may raise the variance of a mean's noise.
+constexpr double kMostNoise = 2;
+// The share of its amplitude that a pulsation may leave in a mean.
+constexpr double kMostLeft = 0.005;
 
 }  // namespace
 
-// The mean phase's square is added to the variances, so the fit is never followed far beyond the
-// phases that it has seen.
-PulseFit::PulseFit(const Case& settings, const Windows& windows, std::span<const Index> fitted)
-    : windows_(windows), fitted_(fitted.begin(), fitted.end()) {
+PulseFit::PulseFit(const Case& settings, std::vector<Window> pieces) : pieces_(std::move(pieces)) {
   const auto& pulsation = drives_of(settings).pulsation;
-  if (!pulsation || period_of_cycle(settings) != pulsation->period ||
-      std::ssize(fitted) < kFewestWindows)
+  if (!pulsation || pulsation->amplitude == 0 || pieces_.empty()) return;
+  if (pieces_.back().last_time - pieces_.front().first_time < kFewestPeriods * pulsation->period) {
+    fault_ = fmt::format("the pulsation stays in the means until they cover {} of its periods",
+                         kFewestPeriods);
     return;
-  const Window total = windows.total({fitted.front(), fitted.back() + 1});
-  if (total.last_time - total.first_time < kFewestPeriods * pulsation->period) return;
+  }
+  for (const Window& piece : pieces_) {
+    phases_.push_back(piece.mean_pulse(settings));
+    weight_ += piece.weight;
+  }
+  const InPlane middle = mean_phase();
+  fit(kRounding);
+  // With this much, it is never followed far beyond the phases that it has seen.
+  if (!(noise_of_gains() <= kMostNoise)) fit(dot(middle, middle) + kRounding);
+  if (norm(mean_phase()) > kMostLeft)
+    fault_ = "the pulsation stays in the means, since the samples favour some of its phases";
+}
 
-  constexpr double kRounding = 1e-12;
-  const Phasor middle = total.mean_phase().value_or(0);
-  double cosines = std::norm(middle) + kRounding, sines = cosines, mixed = 0;
-  for (const Index place : fitted) {
-    const auto [cosine, sine] = less(phase_of(place), {middle.real(), middle.imag()});
-    const double share = windows.all[place].weight / total.weight;
+void PulseFit::fit(double caution) {
+  factors_.clear();
+  const InPlane middle = mean_phase();
+  double cosines = caution, sines = caution, mixed = 0;
+  for (std::size_t n = 0; n < pieces_.size(); ++n) {
+    const auto [cosine, sine] = less(phases_[n], middle);
+    const double share = pieces_[n].weight / weight_;
     cosines += share * cosine * cosine;
     sines += share * sine * sine;
     mixed += share * cosine * sine;
@@ -37,40 +53,38 @@ PulseFit::PulseFit(const Case& settings, const Windows& windows, std::span<const
     own = {dot({sines, -mixed}, own) / determinant, dot({-mixed, cosines}, own) / determinant};
 }
 
-InPlane PulseFit::phase_of(Index place) const {
-  const Phasor phase = windows_.all[place].mean_phase().value_or(0);
-  return {phase.real(), phase.imag()};
+InPlane PulseFit::mean_phase() const {
+  InPlane mean{};
+  for (std::size_t n = 0; const double gain : gains()) {
+    for (const std::size_t part : {0, 1})
+      mean.at(part) += gain * pieces_[n].weight / weight_ * phases_[n].at(part);
+    ++n;
+  }
+  return mean;
 }
 
-std::vector<WindowTotals> PulseFit::levelled(std::vector<WindowTotals> totals,
-                                             std::span<const Index> places) const {
-  if (factors_.empty()) return totals;
-  const std::span<WindowTotals> kept = std::span(totals).last(fitted_.size());
-  const auto level = [&](const auto& value_in) {
-    InPlane slopes{};
-    for (std::size_t n = 0; n < kept.size(); ++n)
-      for (const std::size_t part : {0, 1})
-        slopes.at(part) += factors_[n].at(part) * value_in(kept[n]);
-    for (std::size_t n = 0; n < totals.size(); ++n)
-      value_in(totals[n]) -= dot(slopes, phase_of(places[n]));
-  };
-  for (const std::size_t axis : {0, 1}) {
-    level([&](WindowTotals& own) -> double& { return own.flow.at(axis); });
-    for (const std::size_t side : {0, 1})
-      level([&](WindowTotals& own) -> double& { return own.stress.at(side).at(axis); });
-  }
-  return totals;
+double PulseFit::noise_of_gains() const {
+  double sum = 0;
+  for (std::size_t n = 0; const double gain : gains()) sum += gain * gain * pieces_[n++].weight;
+  return sum / weight_;
+}
+
+InPlane PulseFit::slopes(std::span<const double> means) const {
+  InPlane slopes{};
+  for (std::size_t n = 0; n < factors_.size(); ++n)
+    for (const std::size_t part : {0, 1}) slopes.at(part) += factors_[n].at(part) * means[n];
+  return slopes;
 }
 
 std::vector<double> PulseFit::gains(Range left_out) const {
-  std::vector<double> gains;
-  Window taken;
-  for (const Index place : fitted_) {
-    gains.push_back(left_out.contains(std::ssize(gains)) ? 0 : 1);
-    if (gains.back() != 0) taken.join(windows_.all[place]);
-  }
+  std::vector<double> gains(pieces_.size(), 1);
+  std::fill_n(gains.begin() + left_out.begin, left_out.size(), 0.0);
+  InPlane taken{};
   for (std::size_t n = 0; n < factors_.size(); ++n)
-    gains[n] -= dot(taken.phase, factors_[n]) / windows_.all[fitted_[n]].weight;
+    for (const std::size_t part : {0, 1})
+      taken.at(part) += gains[n] * pieces_[n].weight * phases_[n].at(part);
+  for (std::size_t n = 0; n < factors_.size(); ++n)
+    gains[n] -= dot(taken, factors_[n]) / pieces_[n].weight;
   return gains;
 }
 

@@ -1,32 +1,45 @@
-// What a pulsation leaves in the means of a window that does not cover its phases evenly.
+// What a pulsation leaves in the means of samples that do not cover its phases evenly.
 #pragma once
 
-#include "analysis/statistics/own_heights.hpp"
+#include "analysis/statistics/windows.hpp"
 
 namespace millrace::inline analysis {
 
-// Fits that to the windows' mean phases, and takes it out. So it counts neither in a mean, nor as
-// an error or a drift. It changes nothing without a pulsation, or if the span is too short.
+// With fewer, a fit could not tell the pulsation from a drift.
+inline constexpr double kFewestPeriods = 4;
+
+// Fits that to the mean phases of the *pieces* of a span, and takes it out. So it counts neither in
+// a mean, nor as an error or a drift.
 class PulseFit {
  public:
-  // Keeps `windows`, of which those at `fitted` have samples and are fitted.
-  PulseFit(const Case& settings, const Windows& windows, std::span<const Index> fitted);
+  PulseFit() = default;
+  // One that changes nothing. The pieces follow each other, and each has samples.
+  explicit PulseFit(std::vector<Window> pieces) : pieces_(std::move(pieces)) {}
+  PulseFit(const Case& settings, std::vector<Window> pieces);
 
-  // `places` has each total's place among the windows, and ends with the fitted ones.
-  std::vector<WindowTotals> levelled(std::vector<WindowTotals> totals,
-                                     std::span<const Index> places) const;
-  // For each fitted window, the factor of its sums in the mean over those that are not `left_out`.
-  // The weights, times these, add up to that of the same windows.
+  const std::vector<Window>& pieces() const { return pieces_; }
+  bool is_fitted() const { return !factors_.empty(); }
+  // A clause for a verdict. It is empty unless a pulsation stays in the means.
+  const std::string& fault() const { return fault_; }
+
+  // Of a number with those means in the pieces, along the two parts of the phase.
+  InPlane slopes(std::span<const double> means) const;
+  // For each piece, the factor of its sums in the mean over those that are not `left_out`. The
+  // weights, times these, add up to that of the same pieces.
   std::vector<double> gains(Range left_out = {}) const;
 
  private:
-  InPlane phase_of(Index place) const;
+  // `caution` is added to the variances of the phases.
+  void fit(double caution);
+  InPlane mean_phase() const;  // with the gains
+  double noise_of_gains() const;
 
-  const Windows& windows_;
-  std::vector<Index> fitted_;
-  // A series' least-squares slopes along the two parts of the phase are the sums of its values
-  // times these. Empty if nothing is fitted.
+  std::vector<Window> pieces_;
+  std::vector<InPlane> phases_;
+  // A number's least-squares slopes are the sums of its means times these.
   std::vector<InPlane> factors_;
+  double weight_ = 0;
+  std::string fault_;
 };
 
 }  // namespace millrace::inline analysis

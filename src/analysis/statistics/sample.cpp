@@ -24,14 +24,6 @@ double production(const TangentialSums<>& a, double dy) {
   return -(a.upper_flux * rise(a) + a.lower_flux * fall(a)) / dy;
 }
 
-// The mean powers of a + shift, from those of a.
-Powers<> shifted(const Powers<>& a, double shift) {
-  return {
-      a.first + shift, a.second + shift * (2 * a.first + shift),
-      a.third + shift * (3 * a.second + shift * (3 * a.first + shift)),
-      a.fourth + shift * (4 * a.third + shift * (6 * a.second + shift * (4 * a.first + shift)))};
-}
-
 void add_profile(ProfilesAround profiles, int component, TangentialSums<>& a) {
   a.mean_below += profiles[0][component];
   a.mean += profiles[1][component];
@@ -39,6 +31,13 @@ void add_profile(ProfilesAround profiles, int component, TangentialSums<>& a) {
 }
 
 }  // namespace
+
+Powers<> shifted(const Powers<>& a, double shift) {
+  return {
+      a.first + shift, a.second + shift * (2 * a.first + shift),
+      a.third + shift * (3 * a.second + shift * (3 * a.first + shift)),
+      a.fourth + shift * (4 * a.third + shift * (6 * a.second + shift * (4 * a.first + shift)))};
+}
 
 // Not by `shifted`, whose rounding would change what stored jobs export.
 Powers<> central(const Powers<>& raw) {

@@ -34,6 +34,8 @@ QuadrantSums<> quadrant_sample(QuadrantSums<> sums, const Grid& grid);
 // From means over the whole plane. The powers and fluxes come to be about its own means.
 ScalarMomentSums<> scalar_sample(ScalarMomentSums<> means);
 
+// The mean powers of a + shift, from those of a.
+Powers<> shifted(const Powers<>& a, double shift);
 // The same moments about the mean, which `first` still holds.
 Powers<> central(const Powers<>& raw);
 

@@ -4,7 +4,7 @@
 #include <limits>
 
 #include "analysis/statistics/bulky_quantities.hpp"
-#include "analysis/statistics/pulse.hpp"
+#include "analysis/statistics/ground_quantities.hpp"
 #include "analysis/statistics/scalar_quantities.hpp"
 #include "analysis/statistics/wall_quantities.hpp"
 #include "analysis/statistics/walls.hpp"
@@ -69,6 +69,7 @@ Statistics::Statistics(const Case& settings, Windows windows, ArraySource& array
       spoilt_(spoilt),
       stored_(std::move(windows)),
       swing_(settings),
+      fluid_shares_(fluid_shares_of(settings)),
       bulk_velocity_error_(kUnknown) {
   const auto sums_of = [&](Statistic statistic) {
     sums_(statistic) = read(kind_of(statistic), {0, stored_.count()}, arrays);
@@ -88,15 +89,15 @@ Statistics::Statistics(const Case& settings, Windows windows, ArraySource& array
       windows_.push_back(stored_.all[place]);
     }
 
-  quantities_ = quantities_of(average(PulseFit(settings, stored_, places_).gains()),
-                              with_wind_of(total(), settings));
+  quantities_ =
+      quantities_of(average(convergence_.estimator.gains()), with_wind_of(total(), settings));
   for (Quantity& quantity : quantities_) {
     quantity.errors.assign(quantity.values.size(), kUnknown);
     if (places_.empty()) quantity.values = quantity.errors;
   }
-  if (convergence_.batches > 0) {
+  if (convergence_.batches() > 0) {
     estimate_errors();
-    widen_errors_of_free_mean();
+    raise_errors_to_floors();
   }
   withhold_spoilt(quantities_);
   if (may_keep_a_pattern_of_rolls(settings)) bulk_velocity_error_ = kUnknown;
@@ -107,21 +108,66 @@ void Statistics::withhold_spoilt(std::span<Quantity> quantities) const {
   for (Quantity& quantity : quantities) withhold(quantity, settings_);
 }
 
-void Statistics::widen_errors_of_free_mean() {
-  const double share = convergence_.bulk_error.value_or(0);
-  bulk_velocity_error_ =
-      std::max(bulk_velocity_error_, convergence_.least_errors(settings_, 0, bulk_velocity())[0]);
-  for (Quantity& quantity : quantities_) {
-    const std::string group = quantity.name.starts_with("folded/") ? "folded/" : "";
-    const bool is_u = quantity.name == group + "u_mean",
-               is_speed = quantity.name == group + "moments/speed";
-    if (!is_u && !is_speed && quantity.name != group + "moments/w_mean") continue;
-    const std::vector<double>& u = find(group + "u_mean")->values;
-    for (Index j = 0; j < std::ssize(u); ++j)
-      quantity.errors[j] =
-          std::max(quantity.errors[j],
-                   is_speed ? share * quantity.values[j]
-                            : convergence_.least_errors(settings_, j, u[j])[is_u ? 0 : 1]);
+// The bulk's speed comes first.
+std::vector<std::vector<Quantity>> Statistics::wandered() const {
+  const Wandering& wandering = convergence_.wandering;
+  const Averages mean = average(convergence_.estimator.gains());
+  const Index scalars = std::ssize(settings_.scalars);
+  std::vector<Averages> ways(2 + scalars, mean);
+  const auto replace = [](std::vector<double>& rows, Index place, auto record) {
+    std::ranges::copy(values_of_one(record), rows.begin() + place * kValuesIn<decltype(record)>);
+  };
+  for (Index j = 0; j < settings_.grid.ny(); ++j) {
+    const auto shifts = wandering.shifts_of_velocity(settings_.grid.y(j), mean.steady_velocity(j));
+    for (const std::size_t way : {0, 1}) {
+      MomentSample at = records_in<MomentSample>(mean(Statistic::moments))[j];
+      at.u = shifted(at.u, shifts.at(way)[0]);
+      at.w = shifted(at.w, shifts.at(way)[1]);
+      replace(ways[way](Statistic::moments), j, at);
+    }
+    for (Index n = 0; n < scalars; ++n) {
+      auto at = records_in<ScalarMomentSums<>>(mean(Statistic::scalar_moments))[j * scalars + n];
+      at.s.first += wandering.shift_of_scalar(n, at.s.first);
+      replace(ways[2 + n](Statistic::scalar_moments), j * scalars + n, at);
+    }
+  }
+  std::vector<std::vector<Quantity>> found(ways.size());
+  const Case averaged = with_wind_of(total(), settings_);
+  std::ranges::transform(ways, found.begin(),
+                         [&](const Averages& way) { return quantities_of(way, averaged); });
+  return found;
+}
+
+void Statistics::raise_errors_to_floors() {
+  const std::vector<std::vector<Quantity>> ways = wandered();
+  const auto raise = [&](double& error, const auto& change_in) {
+    double squares = 0;
+    for (std::size_t way = 0; way < ways.size(); ++way) squares += std::pow(change_in(way), 2);
+    error = std::max(error, std::sqrt(squares));
+  };
+  raise(bulk_velocity_error_, [&](std::size_t way) {
+    return bulk_velocity_of(ways[way], settings_.grid) - bulk_velocity();
+  });
+  std::vector<double> frictions(ways.size(), friction_velocity());
+  frictions.front() *= 1 + convergence_.wandering.speed_error();
+  for (std::size_t n = 0; n < quantities_.size(); ++n) {
+    Quantity& quantity = quantities_[n];
+    if (quantity.abscissae.size() > 1) continue;  // the sums of spectra were not shifted
+    // `units` are each way's, over that of the values.
+    const auto raise_all = [&](std::vector<double>& errors, const auto& units, double unit) {
+      for (std::size_t i = 0; i < errors.size(); ++i)
+        raise(errors[i], [&](std::size_t way) {
+          const double change = ways[way][n].values[i] / units[way] - quantity.values[i];
+          return (quantity.is_angle ? within_half_turn(change) : change) / unit;
+        });
+    };
+    std::vector<double> units(ways.size(), 1);
+    raise_all(quantity.errors, units, 1);
+    if (quantity.errors_in_wall_units.empty()) continue;
+    const double unit = wall_unit(quantity.dimension, quantities_, friction_velocity());
+    for (std::size_t way = 0; way < ways.size(); ++way)
+      units[way] = wall_unit(quantity.dimension, ways[way], frictions[way]) / unit;
+    raise_all(quantity.errors_in_wall_units, units, unit);
   }
 }
 
@@ -186,6 +232,9 @@ Averages Statistics::average(std::span<const double> gains) const {
   add_swing(joined.mean_phase(), averages);
   averages.wall_shifts = joined.mean_wall_shifts();
   averages.walls_change = walls_change_within(settings_, joined.first_time, joined.last_time);
+  averages.first_time = joined.first_time;
+  averages.last_time = joined.last_time;
+  averages.fluid_shares = fluid_shares_;
   return averages;
 }
 
@@ -200,23 +249,20 @@ void Statistics::add_swing(std::optional<Phasor> known, Averages& averages) cons
 }
 
 void Statistics::estimate_errors() {
-  const Range all{0, std::ssize(windows_)};
-  const Index batches = convergence_.batches;
+  const Estimator& estimator = convergence_.estimator;
+  const Index batches = estimator.batches();
   const Case averaged = with_wind_of(total(), settings_);
-  const PulseFit pulse(settings_, stored_, places_);
   std::vector<std::vector<Quantity>> partial(batches);
   for (Index batch = 0; batch < batches; ++batch)
-    partial[batch] = quantities_of(average(pulse.gains(all.part(batch, batches))), averaged);
+    partial[batch] = quantities_of(average(estimator.gains_without(batch)), averaged);
 
   // A statistic that began after the others, or is rare, may lack samples in some batches.
   std::vector<std::vector<Quantity>> alone(batches);
   for (Index batch = 0; batch < batches; ++batch)
-    alone[batch] = quantities_of(average(all.part(batch, batches)), averaged);
+    alone[batch] = quantities_of(average(estimator.pieces_in(batch)), averaged);
 
-  std::vector<double> estimates(batches);
-  for (Index batch = 0; batch < batches; ++batch)
-    estimates[batch] = bulk_velocity_of(partial[batch], settings_.grid);
-  bulk_velocity_error_ = convergence_.widening * jackknife_error(estimates);
+  bulk_velocity_error_ = estimator.error_of(
+      [&](Index batch) { return bulk_velocity_of(partial[batch], settings_.grid); });
   for (Quantity& quantity : quantities_) {
     std::vector<const Quantity*> found;
     for (Index batch = 0; batch < batches; ++batch)
@@ -225,14 +271,11 @@ void Statistics::estimate_errors() {
     if (std::ssize(found) < batches) continue;
     const auto errors_in = [&](const std::vector<double>& units) {
       std::vector<double> errors(quantity.values.size());
-      for (std::size_t i = 0; i < errors.size(); ++i) {
-        for (Index batch = 0; batch < batches; ++batch) {
+      for (std::size_t i = 0; i < errors.size(); ++i)
+        errors[i] = estimator.error_of([&](Index batch) {
           const double estimate = found[batch]->values[i] / units[batch];
-          estimates[batch] =
-              quantity.is_angle ? within_half_turn(estimate - quantity.values[i]) : estimate;
-        }
-        errors[i] = convergence_.widening * jackknife_error(estimates);
-      }
+          return quantity.is_angle ? within_half_turn(estimate - quantity.values[i]) : estimate;
+        });
       return errors;
     };
     std::vector<double> units(batches, 1);
@@ -278,6 +321,7 @@ void Statistics::add_bulky(ArraySource& arrays) {
       }
   }
   std::vector<Quantity> bulky = bulky_quantities_of(averages, settings_);
+  blank_ratios_in_ground(settings_, bulky);
   withhold_spoilt(bulky);
   std::ranges::move(bulky, std::back_inserter(quantities_));
 }

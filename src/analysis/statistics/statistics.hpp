@@ -20,6 +20,8 @@ class Statistics {
   // Adds the bulky quantities, which take far more reading. They cover whole slots of windows.
   void add_bulky(ArraySource& arrays);
 
+  void count_in(std::span<const Shortfall> of_averages) { convergence_.count_in(of_averages); }
+
   const Convergence& convergence() const { return convergence_; }
   const Window& total() const { return convergence_.total; }
   const Symmetry& symmetry() const { return symmetry_; }
@@ -56,10 +58,12 @@ class Statistics {
   Stored read(const StatisticKind& kind, Range slots, ArraySource& arrays) const;
   void forget_evenly_spaced_costly_samples();
   Averages average(Range windows) const;                  // they count among `windows()`
-  Averages average(std::span<const double> gains) const;  // as PulseFit gives them
+  Averages average(std::span<const double> gains) const;  // as an Estimator gives them
   void add_swing(std::optional<Phasor> known, Averages& averages) const;
   void estimate_errors();
-  void widen_errors_of_free_mean();
+  // The quantities as they would be if the flow had wandered by one error, in each way that it can.
+  std::vector<std::vector<Quantity>> wandered() const;
+  void raise_errors_to_floors();
   void withhold_spoilt(std::span<Quantity> quantities) const;
   // For an average with those quantities, and that friction velocity.
   double wall_unit(Dimension dimension, const std::vector<Quantity>& quantities,
@@ -70,6 +74,7 @@ class Statistics {
   Windows stored_;
   Swing swing_;
   Symmetry symmetry_;
+  std::vector<double> fluid_shares_;
   ByStatistic<Stored> sums_;
   Convergence convergence_;
   std::vector<Index> places_;  // of `windows_`, among those stored

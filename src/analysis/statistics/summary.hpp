@@ -1,7 +1,7 @@
 // The small part of what the observers save.
 #pragma once
 
-#include "analysis/statistics/windows.hpp"
+#include "analysis/statistics/convergence.hpp"
 #include "base/bytes.hpp"
 
 namespace millrace::inline analysis {
@@ -11,6 +11,8 @@ struct ObservedSummary {
   double mean_pressure = 0;  // over the volume, of the saved p
   // Whether output was made up to with_rounding() of the save's time, and not just that time.
   bool was_rounded = true;
+  // Of the local averages, if the planes have converged, for readers who cannot afford their sums.
+  std::vector<Shortfall> shortfalls;
 
   Bytes encoded() const;
   // Refuses a newer format.

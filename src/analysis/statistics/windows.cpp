@@ -6,6 +6,7 @@
 
 #include "base/checksum_of.hpp"
 #include "base/json.hpp"
+#include "base/portable_math.hpp"
 #include "base/wrong_bits.hpp"
 #include "case/averages.hpp"
 #include "case/scales.hpp"
@@ -44,7 +45,30 @@ Index scattered_place(Index run, Index length) {
   return static_cast<Index>(part * static_cast<double>(length));
 }
 
+InPlane pulse_at(const Pulsation& pulsation, double time, double size) {
+  const double angle = 2 * std::numbers::pi / pulsation.period * time;
+  return {size * portable::cos(angle), size * portable::sin(angle)};
+}
+
 }  // namespace
+
+Window Window::of_sample(const Case& settings, double time, double weight) {
+  Window sample{time, time, 1, weight};
+  for (std::size_t side = 0; InPlane & sum : sample.wall_shifts) {
+    const auto [u, w] = wall_shift_at(settings, side++, time);
+    sum = {weight * u, weight * w};
+  }
+  if (period_of_cycle(settings)) {
+    const Phasor phase = phase_of_cycle(settings, time);
+    sample.phase = {weight * phase.real(), weight * phase.imag()};
+    sample.phase_weight = weight;
+  }
+  if (const auto& pulsation = drives_of(settings).pulsation) {
+    sample.pulse = pulse_at(*pulsation, time, weight);
+    sample.pulse_weight = weight;
+  }
+  return sample;
+}
 
 void Window::join(const Window& later, double gain) {
   if (later.samples == 0) return;
@@ -55,15 +79,29 @@ void Window::join(const Window& later, double gain) {
   budget_samples += later.budget_samples;
   for (const std::size_t part : {0, 1}) {
     phase.at(part) += gain * later.phase.at(part);
+    pulse.at(part) += gain * later.pulse.at(part);
     for (const std::size_t side : {0, 1})
       wall_shifts.at(side).at(part) += gain * later.wall_shifts.at(side).at(part);
   }
   phase_weight += gain * later.phase_weight;
+  pulse_weight += gain * later.pulse_weight;
+  for (std::size_t n = 0; n < levels.size(); ++n) levels.at(n) += gain * later.levels.at(n);
 }
 
 std::optional<Phasor> Window::mean_phase() const {
   if (weight == 0 || phase_weight != weight) return std::nullopt;
   return Phasor(phase[0], phase[1]) / weight;
+}
+
+InPlane Window::mean_pulse(const Case& settings) const {
+  if (pulse_weight == weight) return {pulse[0] / weight, pulse[1] / weight};
+  if (const auto known = mean_phase(); known && !walls_swing(settings))
+    return {known->real(), known->imag()};
+  const Pulsation& pulsation = drives_of(settings).pulsation.value();
+  const auto count = static_cast<double>(samples);
+  const double reach = std::numbers::pi / pulsation.period * (last_time - first_time) * count /
+                       std::max(count - 1, 1.0);
+  return pulse_at(pulsation, middle_time(*this), reach > 0 ? portable::sin(reach) / reach : 1);
 }
 
 std::array<InPlane, 2> Window::mean_wall_shifts() const {
@@ -78,12 +116,13 @@ Windows Windows::for_case(const Case& settings) {
   const double speed = usual_speed(settings);
   Windows windows{settings.statistics.start_time.value_or(0),
                   settings.statistics.window.value_or(0.125 / (speed > 0 ? speed : 1))};
-  windows.allows_for_stopping = true;
+  windows.allows_for_stopping = windows.has_levels = true;
   return windows;
 }
 
 std::uint64_t Windows::checksum() const {
-  return checksum_of(start_time, length, all, weights, steps, costly_samples, allows_for_stopping);
+  return checksum_of(start_time, length, all, weights, steps, costly_samples, allows_for_stopping,
+                     has_levels);
 }
 
 void Windows::reserve() {
@@ -133,18 +172,12 @@ bool Windows::makes_costly(const Case& settings, double time, double weight) {
                                          steps.is_steered ? std::nullopt : std::optional(gap)});
 }
 
-void Windows::add(const Case& settings, double time, double weight, bool with_costly) {
+void Windows::add(const Case& settings, double time, double weight, bool with_costly,
+                  const ScalarLevels& levels) {
   all.resize(static_cast<Index>(std::max(time - start_time, 0.0) / length) + 1);
-  Window sample{time, time, 1, weight, with_costly ? 1 : 0};
-  for (std::size_t side = 0; InPlane & sum : sample.wall_shifts) {
-    const auto [u, w] = wall_shift_at(settings, side++, time);
-    sum = {weight * u, weight * w};
-  }
-  if (period_of_cycle(settings)) {
-    const Phasor phase = phase_of_cycle(settings, time);
-    sample.phase = {weight * phase.real(), weight * phase.imag()};
-    sample.phase_weight = weight;
-  }
+  Window sample = Window::of_sample(settings, time, weight);
+  sample.budget_samples = with_costly ? 1 : 0;
+  for (std::size_t n = 0; n < levels.size(); ++n) sample.levels.at(n) = weight * levels.at(n);
   all.back().join(sample);
   for (const StatisticKind& kind : kStatisticKinds) {
     if (kind.width(settings) == 0) continue;
@@ -208,7 +241,7 @@ bool Windows::are_locked_to_walls(const Case& settings, Range windows, Index eve
 }
 
 MILLRACE_JSON(Window, first_time, last_time, samples, weight, budget_samples, phase, phase_weight,
-              wall_shifts)
+              wall_shifts, pulse, pulse_weight, levels)
 MILLRACE_JSON(Turns, lean, is_steered, is_waiting)
 
 void to_json(Json& json, const Windows& value) {
@@ -217,7 +250,8 @@ void to_json(Json& json, const Windows& value) {
           {"all", value.all},
           {"steps", value.steps},
           {"costly_samples", value.costly_samples},
-          {"allows_for_stopping", value.allows_for_stopping}};
+          {"allows_for_stopping", value.allows_for_stopping},
+          {"has_levels", value.has_levels}};
   for (const StatisticKind& kind : kStatisticKinds)
     json["weights"][kind.name] = value.weights(kind.statistic());
 }
@@ -225,6 +259,7 @@ void to_json(Json& json, const Windows& value) {
 void from_json(const Json& json, Windows& value) {
   value = {json.at("start_time"), json.at("length"), json.at("all")};
   read_member(json, "allows_for_stopping", value.allows_for_stopping);
+  read_member(json, "has_levels", value.has_levels);
   read_member(json, "steps", value.steps);
   read_member(json, "costly_samples", value.costly_samples);
   for (const StatisticKind& kind : kStatisticKinds)

@@ -23,6 +23,9 @@ constexpr Index most_slots(const StatisticKind& kind) {
   return kMostWindows / windows_in_slot(kind);
 }
 
+// Each scalar's mean over the volume, about its origin_of. A local average may be about that.
+using ScalarLevels = std::array<double, kMostScalars>;
+
 // A sample weighs the mean of the steps on either side of it, as in the trapezoidal rule, so that
 // an adaptive step favours no state.
 struct Window {
@@ -36,11 +39,19 @@ struct Window {
   std::array<double, 2> phase{};
   double phase_weight = 0;
   std::array<InPlane, 2> wall_shifts{};  // the weighted sums of wall_shift_at, for each wall
+  // As `phase` and its weight, but of the pulsation, which is not the cycle if the walls swing.
+  InPlane pulse{};
+  double pulse_weight = 0;
+  // The weighted sums of each scalar's *level*, if Windows::has_levels.
+  ScalarLevels levels{};
 
+  static Window of_sample(const Case& settings, double time, double weight);
   // Its weight and its weighted sums count `gain` times.
   void join(const Window& later, double gain = 1);
   // Nothing unless every sample is in it.
   std::optional<Phasor> mean_phase() const;
+  // For samples whose phases were not kept, it takes them to be evenly spread in time.
+  InPlane mean_pulse(const Case& settings) const;
   std::array<InPlane, 2> mean_wall_shifts() const;
 };
 
@@ -57,6 +68,8 @@ struct Windows {
   Turns steps, costly_samples;
   // False in a job that an earlier release began, which keeps the rule that it may have ended by.
   bool allows_for_stopping = false;
+  // False in a job that 0.4.0 began, whose local averages go on without them.
+  bool has_levels = false;
 
   static Windows for_case(const Case& settings);
   // After this, nothing below allocates.
@@ -72,7 +85,8 @@ struct Windows {
   bool samples_step(const Case& settings, Step step, double time, double weight);
   bool makes_costly(const Case& settings, double time, double weight);
   // Counts a sample, whose window is then the last.
-  void add(const Case& settings, double time, double weight, bool with_costly);
+  void add(const Case& settings, double time, double weight, bool with_costly,
+           const ScalarLevels& levels = {});
   Window total(Range windows = {0, kMostWindows}) const;
   // Of the slots that hold `each` windows, those with none of the `counted` samples outside
   // `windows`. There may be none.

@@ -34,6 +34,10 @@ bool counts_wave_as_turbulence(const Case& settings) { return WallWave(settings,
 
 bool may_keep_a_pattern_of_rolls(const Case& settings) { return !is_sheared(settings); }
 
+std::string_view why_no_errors(const Case& settings) {
+  return may_keep_a_pattern_of_rolls(settings) ? kBecauseOfRolls : "";
+}
+
 void withhold(Quantity& quantity, const Case& settings) {
   if (counts_wave_as_turbulence(settings) && is_spoilt_by_wave(quantity.name)) {
     quantity.why_no_values = quantity.why_no_errors = kBecauseOfWave;

@@ -15,6 +15,9 @@ bool counts_wave_as_turbulence(const Case& settings);
 // than any run. Its batches then agree far better than its seeds do, and one run cannot tell when.
 bool may_keep_a_pattern_of_rolls(const Case& settings);
 
+// A sentence or two if every error of the case is withheld, and else empty.
+std::string_view why_no_errors(const Case& settings);
+
 // Blanks whichever of its values and errors a wave or the rolls spoil.
 void withhold(Quantity& quantity, const Case& settings);
 

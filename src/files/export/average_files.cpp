@@ -25,13 +25,15 @@ class AverageGroup {
     add_axis("y", centre_heights(grid, wanted_.heights));
     if (wanted_.keeps_z) add_axis("z", evenly_spaced(grid.dz() / 2, grid.dz(), {0, grid.nz}));
     if (wanted_.keeps_x) add_axis("x", evenly_spaced(grid.dx() / 2, grid.dx(), {0, grid.nx}));
-    for (const auto& [name, dimension] : average.quantities()) {
+    for (const auto& [name, dimension, why_no_values, why_no_errors] : average.quantities()) {
       std::string flat = name;
       std::ranges::replace(flat, '/', '_');
       label_statistic(values_.emplace_back(file.create(group + flat, axes)), name, dimension,
                       settings);
       label_statistic(errors_.emplace_back(file.create(group + flat + "_error", axes)),
                       "errors/" + name, dimension, settings);
+      mark_withheld(values_.back(), why_no_values);
+      mark_withheld(errors_.back(), why_no_errors);
     }
   }
 
@@ -64,7 +66,7 @@ Json facts_of(const LocalAverage& average) {
              {"last_time", total.last_time},
              {"batches", average.batches()},
              {"largest_error", average.largest_error()},
-             {"converged", average.is_converged()},
+             {"converged", average.shortfall().fault.empty()},
              {"verdict", average.verdict()}};
   if (const AverageSettings& wanted = average.shape().wanted; wanted.phases > 1)
     facts.update({{"period", wanted.period}, {"wavenumber", wanted.wavenumber}});
@@ -84,11 +86,12 @@ void set_attributes(const hdf5::Writer& file, const Json& facts) {
 
 }  // namespace
 
-void write_averages(const JobResults& job, const StoredDataset& save, const Convergence& whole,
+void write_averages(const JobResults& job, const StoredDataset& save, Statistics& statistics,
                     const Path& folder, OverviewParts& overview) {
   const Case& settings = job.settings();
+  std::vector<Shortfall> shortfalls;
   for (Index number = 0; number < std::ssize(local_averages_of(settings)); ++number) {
-    LocalAverage average(settings, number, observed_in(save).windows, whole);
+    LocalAverage average(settings, number, observed_in(save).windows, statistics.convergence());
     const std::string name = fmt::format("averages_{}.h5", number + 1);
     hdf5::Writer file(folder / name);
     describe(file, job);
@@ -109,7 +112,9 @@ void write_averages(const JobResults& job, const StoredDataset& save, const Conv
     facts["file"] = name;
     overview.summary["averages"].push_back(facts);
     figures.add_to(overview.figures);
+    shortfalls.push_back(average.shortfall());
   }
+  statistics.count_in(shortfalls);
 }
 
 }  // namespace millrace::inline files

@@ -173,9 +173,9 @@ void export_results(JobResults& job, const FolderLock& lock, const ExportOptions
   if (options.fields) require_readable_records(folder, settings);
   statistics.add_bulky(*save.arrays);
   begin_writing();
-  write_statistics(job, statistics, folder);
   OverviewParts parts;
-  write_averages(job, save, statistics.convergence(), folder, parts);
+  write_averages(job, save, statistics, folder, parts);
+  write_statistics(job, statistics, folder);
   write_turbines(job, id->step, statistics.convergence(), folder, parts);
   write_fields();
   write_series(folder);

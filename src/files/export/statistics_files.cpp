@@ -2,6 +2,7 @@
 #include <functional>
 
 #include "analysis/statistics/scalar_quantities.hpp"
+#include "files/export/average_files.hpp"
 #include "files/export/labels.hpp"
 #include "files/export/writers.hpp"
 
@@ -72,10 +73,6 @@ class Axes {
   const Table& table_;
   std::map<std::string, hdf5::Dataset> made_;
 };
-
-void mark_withheld(const hdf5::Dataset& dataset, std::string_view why) {
-  if (!why.empty()) dataset.set("withheld", std::string(why));
-}
 
 void add_table(const hdf5::Writer& file, const Table& table) {
   const std::string group = table.group();
@@ -191,7 +188,7 @@ void add_attributes(const hdf5::Writer& file, const Statistics& statistics) {
   const Window& bulky = statistics.bulky_total();
   file.set("spectrogram_first_time", bulky.samples > 0 ? bulky.first_time : std::nan(""));
   file.set("spectrogram_last_time", bulky.samples > 0 ? bulky.last_time : std::nan(""));
-  file.set("batches", convergence.batches);
+  file.set("batches", convergence.batches());
   file.set("turnovers", convergence.turnovers);
   file.set("converged", Index{convergence.converged ? 1 : 0});
   file.set("verdict", convergence.verdict);

@@ -1,7 +1,8 @@
 #include "files/export/turbine_file.hpp"
 
-#include <numeric>
+#include <utility>
 
+#include "analysis/statistics/withheld.hpp"
 #include "case/terms/turbines.hpp"
 #include "files/export/labels.hpp"
 #include "files/export/writers.hpp"
@@ -31,22 +32,17 @@ constexpr std::array<TurbineQuantity, 3> kOfTurbines{{
 // One quantity of every turbine, as the rows go by.
 class TurbineSeries {
  public:
-  TurbineSeries(hdf5::Dataset dataset, Index turbines, const Convergence& whole)
-      : dataset_(std::move(dataset)),
-        whole_(whole),
-        weights_(std::max<Index>(whole.batches, 1)),
-        sums_(turbines, weights_) {}
+  TurbineSeries(hdf5::Dataset dataset, Index turbines)
+      : dataset_(std::move(dataset)), sums_(turbines) {}
 
-  void add(const Row& row, const std::vector<double>& values) {
+  // `pieces` is how many have begun, if the row is in the last of those, and else 0.
+  void add(const Row& row, const std::vector<double>& values, std::size_t pieces) {
     waiting_.insert(waiting_.end(), values.begin(), values.end());
     if (waiting_.size() >= kRowsAtOnce * values.size()) flush();
-    const double from = whole_.total.first_time, to = whole_.total.last_time;
-    if (row.time <= from || row.time > to) return;
-    const auto batches = static_cast<double>(weights_.size());
-    const auto batch =
-        static_cast<Index>(std::min(batches * (row.time - from) / (to - from), batches - 1));
-    weights_[batch] += row.dt;
-    for (std::size_t n = 0; n < values.size(); ++n) sums_[n][batch] += row.dt * values[n];
+    for (std::size_t n = 0; n < values.size() && pieces > 0; ++n) {
+      sums_[n].resize(pieces);
+      sums_[n].back() += row.dt * values[n];
+    }
   }
 
   void flush() {
@@ -56,27 +52,58 @@ class TurbineSeries {
     waiting_.clear();
   }
 
-  // Both are NaN while they are unknown.
-  std::array<std::vector<double>, 2> means_and_errors() const {
-    const double weight = std::accumulate(weights_.begin(), weights_.end(), 0.0);
+  // Both are NaN while they are unknown. `floor` is the least error, as a share of the mean.
+  std::array<std::vector<double>, 2> means_and_errors(const Estimator& estimator,
+                                                      double floor) const {
     std::vector<double> means, errors;
-    for (std::vector<double> batches : sums_) {
-      const double sum = std::accumulate(batches.begin(), batches.end(), 0.0);
-      for (std::size_t n = 0; n < batches.size(); ++n)
-        batches[n] = (sum - batches[n]) / (weight - weights_[n]);
-      means.push_back(weight > 0 ? sum / weight : NAN);
-      errors.push_back(whole_.batches > 0 ? whole_.widening * jackknife_error(batches) : NAN);
+    for (const std::vector<double>& sums : sums_) {
+      const auto mean_with = [&](std::span<const double> gains) -> double {
+        double sum = 0, weight = 0;
+        for (std::size_t n = 0; n < gains.size(); ++n) {
+          sum += gains[n] * sums[n];
+          weight += gains[n] * estimator.pulse().pieces()[n].weight;
+        }
+        return weight > 0 ? sum / weight : NAN;
+      };
+      means.push_back(mean_with(estimator.gains()));
+      const double error = estimator.error_of(
+          [&](Index batch) { return mean_with(estimator.gains_without(batch)); });
+      errors.push_back(std::max(error, floor * std::abs(means.back())));
     }
     return {means, errors};
   }
 
  private:
   hdf5::Dataset dataset_;
-  const Convergence& whole_;
-  std::vector<double> weights_;            // of each batch
-  std::vector<std::vector<double>> sums_;  // by turbine, and then by batch
+  std::vector<std::vector<double>> sums_;  // by turbine, and then by piece
   std::vector<double> waiting_;
   Index written_ = 0;  // rows
+};
+
+// The rows within a span, in pieces of equal time.
+class RowPieces {
+ public:
+  RowPieces(const Case& settings, const Window& span) : settings_(settings), span_(span) {}
+
+  // Returns what TurbineSeries::add takes.
+  std::size_t add(const Row& row) {
+    const double from = span_.first_time, to = span_.last_time;
+    if (row.time <= from || row.time > to) return 0;
+    const auto place =
+        static_cast<Index>(std::ceil((row.time - from) / (to - from) * kMostWindows));
+    if (std::exchange(place_, place) != place) pieces_.emplace_back();
+    Window step = Window::of_sample(settings_, row.time, row.dt);
+    step.first_time -= row.dt;
+    pieces_.back().join(step);
+    return pieces_.size();
+  }
+  PulseFit fitted() const { return {settings_, pieces_}; }
+
+ private:
+  const Case& settings_;
+  const Window& span_;
+  std::vector<Window> pieces_;
+  Index place_ = -1;
 };
 
 void add_settings(const hdf5::Writer& file, const hdf5::Dataset& axis, const Case& settings) {
@@ -93,16 +120,18 @@ void add_settings(const hdf5::Writer& file, const hdf5::Dataset& axis, const Cas
 }
 
 // Returns the rows' times.
-std::vector<double> add_rows(JobResults& job, std::vector<TurbineSeries>& series) {
+std::vector<double> add_rows(JobResults& job, RowPieces& pieces,
+                             std::vector<TurbineSeries>& series) {
   const std::vector<Turbine>& turbines = Turbines::of(job.settings());
   std::vector<double> times, velocities(turbines.size()), values(turbines.size());
   job.for_each_row([&](const Row& row) {
     times.push_back(row.time);
+    const std::size_t begun = pieces.add(row);
     for (Index n = 0; n < std::ssize(turbines); ++n)
       velocities[n] = row.extra.at(Turbines::column_of(n));
     for (std::size_t kind = 0; kind < series.size(); ++kind) {
       std::ranges::transform(turbines, velocities, values.begin(), kOfTurbines.at(kind).of);
-      series[kind].add(row, values);
+      series[kind].add(row, values, begun);
     }
   });
   for (TurbineSeries& own : series) own.flush();
@@ -132,18 +161,24 @@ void write_turbines(JobResults& job, Step steps, const Convergence& whole, const
     for (const auto& [name, dimension, of] : kOfTurbines) {
       const hdf5::Dataset dataset = file.create(name, {time, turbine});
       label_statistic(dataset, name, dimension, settings);
-      series.emplace_back(dataset, count, whole);
+      series.emplace_back(dataset, count);
     }
-    const std::vector<double> times = add_rows(job, series);
+    RowPieces pieces(settings, whole.total);
+    const std::vector<double> times = add_rows(job, pieces, series);
+    const Estimator estimator = whole.estimator.for_pieces(pieces.fitted());
+    const std::string_view withheld = why_no_errors(settings);
     time.write({{0, std::ssize(times)}}, times.data());
 
     for (std::size_t kind = 0; kind < series.size(); ++kind) {
       const std::string name = kOfTurbines.at(kind).name, mean = "mean_" + name;
       const Dimension dimension = kOfTurbines.at(kind).dimension;
-      const auto [means, errors] = series[kind].means_and_errors();
+      auto [means, errors] = series[kind].means_and_errors(
+          estimator, dimension.velocity * whole.wandering.speed_error());
+      if (!withheld.empty()) std::ranges::fill(errors, NAN);
       label_statistic(file.add(mean, {turbine}, means), mean, dimension, settings);
-      label_statistic(file.add(mean + "_error", {turbine}, errors), "errors/" + mean, dimension,
-                      settings);
+      const hdf5::Dataset of_errors = file.add(mean + "_error", {turbine}, errors);
+      label_statistic(of_errors, "errors/" + mean, dimension, settings);
+      mark_withheld(of_errors, withheld);
       overview.summary["turbines"][mean] = means;
       overview.summary["turbines"][mean + "_error"] = errors;
       if (name != "power" || std::isnan(means.front())) continue;

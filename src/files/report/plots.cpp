@@ -114,9 +114,9 @@ std::string note_on(const Statistics* statistics, const Case& settings) {
       !statistics->has_wall_units()  ? "There is no mean wall stress, and so no wall units."
       : statistics->symmetry().folds ? "Profiles against y⁺ are folded over both halves."
                                      : "Profiles against y⁺ are of the lower wall.",
-      convergence.batches == 0
+      convergence.batches() == 0
           ? "It is too short for error bands."
-          : fmt::format("Bands are two standard errors, from {} batches.", convergence.batches));
+          : fmt::format("Bands are two standard errors, from {} batches.", convergence.batches()));
 }
 
 FlowFigures figures_of(const Case& settings, const StoredDataset* field,
@@ -151,7 +151,9 @@ class BuiltInStart : public ArraySource {
 }  // namespace
 
 FlowFigures figures_of_save(const Case& settings, const StoredDataset& save) {
-  const Statistics statistics(settings, observed_in(save).windows, *save.arrays);
+  const ObservedSummary observed = observed_in(save);
+  Statistics statistics(settings, observed.windows, *save.arrays);
+  statistics.count_in(observed.shortfalls);
   return figures_of(settings, &save, &statistics);
 }
 

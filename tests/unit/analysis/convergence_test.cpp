@@ -200,7 +200,7 @@ TEST(Convergence, ATrendIsSeenInTheFewestBatchesAndNamed) {
   Case settings = channel();
   settings.statistics.start_time = 0;
   const Convergence found = verdict_on(settings, 16, [](double now) { return 1 - 2e-4 * now; });
-  EXPECT_EQ(found.batches, 5);
+  EXPECT_EQ(found.batches(), 5);
   EXPECT_THAT(found.verdict, HasSubstr("the wall stress is falling"));
 }
 

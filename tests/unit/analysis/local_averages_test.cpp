@@ -1,32 +1,11 @@
 #include <gmock/gmock.h>
 
-#include "analysis/observed_run.hpp"
-#include "analysis/statistics/local_average.hpp"
+#include "analysis/averaged.hpp"
 
 namespace millrace {
 namespace {
 
 using testing::HasSubstr;
-
-// Of an average that is small enough to come in one part.
-struct Averaged {
-  Averaged(const Case& settings, const MemorySave& save, Index number)
-      : average(settings, number, ObservedSummary::decoded(save.observers).windows,
-                save.statistics(settings).convergence()) {
-    average.read(*save.arrays, [&](const LocalPart& given) { part = given; });
-    EXPECT_EQ(part.places, average.shape().places);
-  }
-
-  ConstView of(std::string_view name, Index phase = 0) const {
-    const auto& all = average.quantities();
-    const auto place = std::ranges::find(all, name, &LocalAverage::Named::name) - all.begin();
-    return ConstView::packed(&part.quantities.at(place).values.at(phase * part.places.size()),
-                             part.places);
-  }
-
-  LocalAverage average;
-  LocalPart part;
-};
 
 Case with_every_average(std::string_view more = "") {
   return small_channel(fmt::format(R"(
@@ -80,12 +59,10 @@ TEST(LocalAverages, AddUpToThoseOfWholePlanes) {
         };
         EXPECT_NEAR(mean(j, "u_mean"), values(planes, "u_mean")[j], tolerance);
         EXPECT_NEAR(mean(j, "p_mean"), values(planes, "moments/p_mean")[j], 1e-3);
-        // Interpolation along x leaves some variances of one sample negative, and those are cut
-        // off.
-        if (number == 1 && (steps > 1 || at_rest)) expect_sum("ww", "w_mean", "w_mean");
+        if (number == 1) expect_sum("ww", "w_mean", "w_mean");
         if (number == 2) expect_sum("uu", "u_mean", "u_mean");
         if (steps > 1) continue;
-        if (number == 2 || at_rest) expect_sum(heat + "variance", heat + "mean", heat + "mean");
+        expect_sum(heat + "variance", heat + "mean", heat + "mean");
         expect_sum(heat + "flux_x", heat + "mean", "u_mean");
       }
     }
@@ -216,8 +193,8 @@ TEST(LocalAverages, AllowForTheSlowWanderingOfTheFlowAlongZ) {
                                    "open.toml");
   const MemorySave save = last_save(settings, {.last_step = 4000, .scheme = Scheme::rk3_one_solve});
   const Statistics planes = save.statistics(settings);
-  const double least =
-      planes.convergence().least_errors(settings, 15, values(planes, "u_mean")[15])[1];
+  const double least = planes.convergence().wandering.shifts_of_velocity(
+      -0.1, {values(planes, "u_mean")[15], 0})[1][1];
   EXPECT_GT(least, 0.001);
   EXPECT_GE(planes.find("moments/w_mean")->errors[15], least);
   LocalAverage local(settings, 0, ObservedSummary::decoded(save.observers).windows,

@@ -1,0 +1,221 @@
+"""Every kind of figure gets the same mean, error and verdict. Most of these flows are laminar, so
+that their true means are known."""
+
+import h5py
+import numpy as np
+import pytest
+
+from api import Api
+from cluster import millrace, read_summary, write_case
+
+CHANNEL = {"size": [2 * np.pi, 2.0, 2.0], "cells": [4, 16, 4], "stretch": 1.0}
+OPEN = {"top": "free-slip"}
+LAMINAR = {"kind": "laminar"}
+PULSED = {"viscosity": 0.02, "bulk_velocity": 1.0, "pulsation": {"amplitude": 0.5, "period": 40.0}}
+FARM = {"grid": {"size": [3.0, 1.0, 1.2], "cells": [24, 16, 18]}, "walls": OPEN,
+        "turbines": [{"position": [1.0, -0.5, 0.6], "diameter": 0.5, "thrust_coefficient": 1.33}]}
+SMALL = {"grid": {"size": [4.0, 1.0, 2.0], "cells": [16, 16, 16], "stretch": 1.4}, "walls": OPEN,
+         "initial": {"kind": "synthetic"}}
+ROLLS = {"grid": {"size": [4.0, 2.0, 1.0], "cells": [24, 16, 4]}, "flow": {"viscosity": 0.04},
+         "initial": {"kind": "rest"}}
+HEAT = {"name": "heat", "bottom_value": 1.0, "top_value": 0.0, "buoyancy": 1.0, "noise": 0.01}
+ALONG_X = [{"keep": ["x"]}]
+
+
+class Run:
+    def __init__(self, folder, name="out", **tables):
+        self.out = folder / name
+        millrace("run", write_case(folder / f"{name}.toml", **tables), "--out", self.out,
+                 "--workers", 1, "--threads", 1)
+        self.summary = read_summary(self.out)
+        self.said = self.summary["statistics"]
+        self.planes = self.read("statistics.h5")
+
+    def read(self, name):
+        with h5py.File(self.out / name) as file:
+            found = dict(file.attrs)
+            file.visititems(lambda path, item: found.update({path: item[()]})
+                            if hasattr(item, "shape") else None)
+        return found
+
+
+def write_map(folder, **datasets):
+    with h5py.File(folder / "map.h5", "w") as file:
+        file.update(datasets)
+    return "map.h5"
+
+
+@pytest.mark.parametrize("tables, cause", [
+    ({"flow": PULSED | {"pulsation": {"amplitude": 0.1, "period": 1000.0}}}, "pulsation"),
+    ({"flow": {"re_bulk": 50}, "walls": {"oscillation": {"amplitude": 0.001, "period": 1000.0}}},
+     "part of a period")])
+def test_a_part_of_a_period_has_not_converged(tmp_path, tables, cause):
+    run = Run(tmp_path, grid=CHANNEL, initial=LAMINAR, **tables,
+              time={"end_time": 500.0, "until_converged": 0.005})
+    assert run.summary["time"] >= 500 and cause in run.said["verdict"]
+
+
+@pytest.mark.parametrize("walls", [{}, {"oscillation": {"amplitude": 0.2, "period": 7.0}}])
+def test_a_pulsation_is_taken_out_of_planes_and_averages_over_any_four_periods(tmp_path, walls):
+    run = Run(tmp_path, grid=CHANNEL, initial=LAMINAR, flow=PULSED, walls=walls,
+              time={"end_time": 820.0},
+              statistics={"start_time": 80.0, "every_steps": 1, "averages": ALONG_X})
+    local = run.read("averages_1.h5")
+    assert run.said["bulk_velocity"] == pytest.approx(1, abs=1e-4) and run.said["converged"]
+    assert local["u_mean"][:, 0] == pytest.approx(run.planes["u_mean"], abs=1e-4)
+    assert local["u_mean_error"].max() < 1e-4
+    millrace("export", run.out, "--out", tmp_path / "late", "--from-time", 640.5, "--no-fields")
+    late = read_summary(tmp_path / "late")["statistics"]
+    assert late["bulk_velocity"] == pytest.approx(1, abs=1e-4)
+
+
+def test_a_pulsation_is_taken_out_of_the_turbines_means(tmp_path):
+    run = Run(tmp_path, **FARM, initial=LAMINAR, time={"end_time": 110.0},
+              flow=PULSED | {"pulsation": {"amplitude": 0.3, "period": 20.0}},
+              statistics={"start_time": 20.0})
+    found = run.read("turbines.h5")
+    true = np.interp(np.arange(20, 100, 0.01), found["time"], found["velocity"][:, 0]).mean()
+    assert found["mean_velocity"][0] == pytest.approx(true, rel=1e-3)
+    assert found["mean_velocity_error"][0] < 2e-3 * true
+
+
+def test_an_average_by_a_waves_phases_owns_up_to_a_pulsation_of_that_period(tmp_path):
+    run = Run(tmp_path, grid=CHANNEL | {"cells": [16, 16, 4]}, initial=LAMINAR, flow=PULSED,
+              walls={"oscillation": {"amplitude": 0.2, "period": 40.0, "wavenumber": 1.0}},
+              time={"steps": 20},
+              statistics={"averages": [{"phases": 8}, {"phases": 8, "keep": ["x"]}]})
+    assert ["stresses include the pulsation" in own["verdict"]
+            for own in run.summary["averages"]] == [True, False]
+
+
+def test_a_steady_wake_is_laminar_and_has_no_variance_on_the_moving_grid(tmp_path):
+    run = Run(tmp_path, **FARM | {"grid": FARM["grid"] | {"cells": [40, 16, 18]}}, initial=LAMINAR,
+              flow={"viscosity": 0.02, "bulk_velocity": 1.0}, time={"end_time": 100.0},
+              statistics={"start_time": 30.0,
+                          "averages": [{"keep": ["x", "z"], "y": [-0.47, -0.47]}]})
+    local = run.read("averages_1.h5")
+    assert np.sqrt(local["pp"].max()) < 0.005 * np.ptp(local["p_mean"])
+    assert run.said["verdict"] == "Converged to a laminar flow."
+
+
+def test_turbulence_that_has_died_over_ground_has_not_converged(tmp_path):
+    run = Run(tmp_path, grid={"size": [1.0, 1.0, 1.0], "cells": [8, 16, 8], "stretch": 1.4},
+              walls=OPEN, flow={"re_bulk": 350},
+              surface={"shape": "sinusoid", "height": 0.2, "spacing": 1.0},
+              time={"end_time": 600.0, "until_converged": 0.005})
+    assert "the turbulence has died away" in run.said["verdict"]
+
+
+def test_a_steady_plume_between_sealed_walls_has_no_variance(tmp_path):
+    source = np.zeros((16, 1, 16))
+    source[6:10, :, 2:4] = 1
+    run = Run(tmp_path, grid=CHANNEL | {"cells": [16, 16, 4]}, initial=LAMINAR,
+              flow={"re_bulk": 10, "frame_velocity": 0.0}, scalars=[{"name": "c", "initial": 3.0}],
+              forces=[{"path": write_map(tmp_path, source=source)}], time={"end_time": 200.0},
+              statistics={"start_time": 100.0, "averages": ALONG_X})
+    local = run.read("averages_1.h5")
+    assert local["scalars_c_variance"].max() < 1e-8
+    assert local["scalars_c_mean"].mean(1) == pytest.approx(run.planes["scalars/c/mean"])
+
+
+def test_the_errors_of_an_average_of_rolls_are_withheld(tmp_path):
+    run = Run(tmp_path, **ROLLS, scalars=[HEAT], time={"end_time": 400.0},
+              statistics={"start_time": 150.0, "averages": ALONG_X})
+    with h5py.File(run.out / "averages_1.h5") as file:
+        assert file.attrs["batches"] > 0 and np.isnan(file.attrs["largest_error"])
+        for name in "u_mean_error", "scalars_heat_mean_error":
+            assert np.isnan(file[name]).all()
+            assert "rolls" in file[name].attrs["withheld"] in file.attrs["verdict"]
+
+
+@pytest.mark.parametrize("shape, share", [("cubes", lambda height: np.where(height < 1, 0.75, 1)),
+                                          ("riblets", lambda height: np.minimum(height, 1))])
+def test_the_fluids_share_is_that_of_the_true_shape(tmp_path, shape, share):
+    planes = Run(tmp_path, grid={"size": [0.5, 1.0, 0.5], "cells": [16, 28, 16]}, walls=OPEN,
+                 flow={"re_bulk": 300}, initial=LAMINAR, time={"steps": 20},
+                 surface={"shape": shape, "height": 0.25, "spacing": 0.5}).planes
+    true = share((planes["y"] + 1) / 0.25)
+    assert planes["fluid/share"] == pytest.approx(true, abs=1e-3)
+    assert planes["fluid/u_mean"] == pytest.approx(planes["u_mean"] / true, rel=0.01)
+
+
+def test_the_fluids_stress_leaves_a_pulsation_out(tmp_path):
+    run = Run(tmp_path, grid={"size": [1.0, 1.0, 1.0], "cells": [4, 24, 24]}, walls=OPEN,
+              initial=LAMINAR, flow=PULSED | {"pulsation": {"amplitude": 0.5, "period": 2.0}},
+              surface={"shape": "riblets", "height": 0.4, "spacing": 1.0},
+              time={"steps": 400, "dt": 0.01}, statistics={"start_time": 2.005, "every_steps": 1},
+              output={"planes": [{"normal": "x", "position": 0.0, "every_steps": 1,
+                                  "start_time": 2.005}]})
+    u, share = run.read("planes/x_1.h5")["u"][:, 5], run.planes["fluid/share"][5]
+    true = ((u**2).mean(1) / share - (u.mean(1) / share)**2).mean()
+    assert run.planes["fluid/uu"][5] == pytest.approx(true, rel=1e-3)
+
+
+def test_planes_inside_the_ground_have_no_ratios(tmp_path):
+    height = np.full((8, 8), 0.2)
+    height[2:5, 2:6] = 0.3
+    planes = Run(tmp_path, **SMALL, surface={"path": write_map(tmp_path, height=height)},
+                 flow={"viscosity": 7e-4, "geostrophic_wind": [1.0, 0.0],
+                       "rotation": [0.0, 0.05, 0.0]}, time={"steps": 100}).planes
+    is_solid = planes["fluid/share"] == 0
+    assert is_solid.any()
+    for name in ("surface_layer/turbulence_intensity", "moments/veer", "skewness/u", "flatness/v",
+                 "correlations/x/uu"):
+        assert np.isnan(planes[name][is_solid]).all() and np.isfinite(planes[name][-2]).all(), name
+
+
+def test_all_that_follows_a_free_bulk_velocity_has_its_error(tmp_path):
+    """The tracer's map moves no fluid."""
+    run = Run(tmp_path, **SMALL, flow={"viscosity": 1 / 150, "pressure_gradient": 1.0},
+              surface={"shape": "sinusoid", "height": 0.1, "spacing": [2.0, 1.0]},
+              time={"end_time": 32.0}, statistics={"start_time": 12.0},
+              scalars=[{"name": "c", "bottom_value": 0.0}],
+              forces=[{"path": write_map(tmp_path, source=np.ones(16))}])
+    least = 0.999 * run.said["bulk_error"]
+    assert run.said["bulk_velocity_error"] > least * run.said["bulk_velocity"] > 0
+    for name in "u_mean", "fluid/u_mean":
+        assert run.planes[f"errors/{name}"][12] > least * run.planes[name][12]
+
+
+def test_two_errors_cover_a_scalars_mean_and_a_rotating_cross_flow(start_cluster, case, tmp_path):
+    first, span, count = 1200.0, 400.0, 8
+    cluster = start_cluster(workers=2)
+    tables = SMALL | {"flow": {"re_bulk": 2200, "rotation": [0.0, 3e-4, 0.0]},
+                      "scalars": [{"name": "heat", "bottom_value": 0.0, "source": 0.01}],
+                      "time": {"end_time": first + count * span - 1}, "resources": {"workers": 1},
+                      "statistics": {"start_time": first, "window": span / 8}}
+    jobs = [cluster.submit(case(**tables | {"initial": {"kind": "synthetic", "seed": seed}}))
+            for seed in (1, 2)]
+    found = {"scalars/heat/mean": [], "moments/w_mean": [], "stress/coriolis": []}
+    for job in jobs:
+        cluster.wait_for(job, timeout=600)
+        for begin in first + span * np.arange(count):
+            out = cluster.export(job, tmp_path / f"{job}-{begin}", "--no-fields", "--from-time",
+                                 begin + 5, "--to-time", begin + span - 5)
+            with h5py.File(out / "statistics.h5") as file:
+                for name, pairs in found.items():
+                    pairs.append((file[name][10], file["errors"][name][10]))
+    for name, pairs in found.items():
+        values, errors = np.transpose(pairs)
+        assert 0.3 < values.std(ddof=1) / np.sqrt(np.mean(errors**2)) < 1.25, name
+
+
+def test_the_verdict_holds_for_the_averages_too_wherever_it_is_shown(start_cluster, case, tmp_path):
+    """The planes converge by time 200, and the average cannot before it has met every phase."""
+    cluster = start_cluster(workers=2)
+    tables = {"grid": CHANNEL | {"cells": [8, 16, 8]}, "initial": LAMINAR, "flow": {"re_bulk": 50},
+              "resources": {"workers": 2},
+              "statistics": {"averages": [{"keep": ["z"]},
+                                          {"phases": 4, "period": 400.0, "y": [0.9, 0.9]}]}}
+    for end, converged in (200.0, False), (5000.0, True):
+        job = cluster.submit(case(**tables, time={"end_time": end, "until_converged": 0.005}))
+        shown = cluster.wait_for(job)["statistics"]
+        out = cluster.export(job, tmp_path / job)
+        summary = read_summary(out)
+        assert [own["converged"] for own in summary["averages"]] == [True, converged]
+        assert shown["converged"] == summary["statistics"]["converged"] == converged
+        assert (summary["time"] < end) == ("average 2" not in shown["verdict"]) == converged
+        with h5py.File(out / "statistics.h5") as file:
+            assert file.attrs["verdict"] == summary["statistics"]["verdict"] == shown["verdict"]
+        _, plots = Api.leader(cluster).get(f"/v1/jobs/{job}/plots")
+        assert plots["note"].startswith(shown["verdict"])

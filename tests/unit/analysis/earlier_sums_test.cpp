@@ -1,0 +1,54 @@
+// Sums that 0.4.0 began lack the pulsation's phases and the scalars' levels.
+#include <gmock/gmock.h>
+
+#include "analysis/averaged.hpp"
+#include "base/json.hpp"
+
+namespace millrace {
+namespace {
+
+MemorySave in_format_2(MemorySave save) {
+  Json record = parse_cbor(save.observers);
+  record["format"] = 2;
+  record.erase("shortfalls");
+  record["windows"].erase("has_levels");
+  for (Json& window : record["windows"]["all"])
+    for (const char* name : {"pulse", "pulse_weight", "levels"}) window.erase(name);
+  save.observers = encode(record);
+  return save;
+}
+
+Case laminar(std::string_view tables) {
+  return parse_case(fmt::format(R"(
+    grid = {{ size = [8, 2, 8], cells = [4, 8, 4] }}
+    initial.kind = "laminar"
+    time = {{ steps = 1, dt = 0.1 }}
+    statistics = {{ start_time = 20, every_steps = 1, averages = [{{ keep = "x" }}] }}
+    {})",
+                                tables),
+                    "laminar.toml");
+}
+
+TEST(EarlierSums, HaveTheirPulsationTakenOut) {
+  for (const char* walls : {"", "walls.oscillation = { amplitude = 0.2, period = 3 }"}) {
+    const Case settings = laminar(
+        "flow = { viscosity = 0.2, bulk_velocity = 1, pulsation = { amplitude = 0.5, period = 10 } "
+        "}\n" +
+        std::string(walls));
+    const MemorySave save = in_format_2(last_save(settings, {.last_step = 650}));
+    EXPECT_NEAR(save.statistics(settings).bulk_velocity(), 1, 1e-4) << walls;
+  }
+}
+
+TEST(EarlierSums, OfARisingScalarKeepTheirMeanAndGiveNoVariance) {
+  const Case settings = laminar("flow.re_bulk = 5\nscalars = [{ name = 'c', source = 1 }]");
+  const MemorySave begun = in_format_2(last_save(settings, {.last_step = 10}));
+  const MemorySave save = last_save(settings, {.last_step = 400, .resume = &begun});
+  const Averaged local(settings, save, 0);
+  EXPECT_NEAR(local.of("scalars/c/mean")(3, 0, 0), 30, 0.1);
+  EXPECT_THAT(local.numbers("scalars/c/variance").values, testing::Each(testing::IsNan()));
+  EXPECT_THAT(local.average.verdict(), testing::HasSubstr("variance is withheld"));
+}
+
+}  // namespace
+}  // namespace millrace
