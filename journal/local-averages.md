@@ -23,7 +23,8 @@ an ordinary array of a save, and any layout can read them.
 
 **Products are interpolated, and not velocities.** Interpolating the velocity would take energy from the small eddies. Linear weights
 on the products would add a sixth of the squared change of the mean across a cell to each variance, which is 0.1 in wall units for that wave
-on 64 cells. Six nodes left 6e-6 A² on 32.
+on 64 cells. Six nodes left 6e-6 A² on 32. That failed beside a turbine, and
+[the signals are now shifted by their Fourier series](bugs/steady-wake-has-pressure-variance-on-the-moving-grid.md).
 
 **Variances are those of the faces.** A velocity averaged to the centre has less variance, and would not match `statistics.h5`. Summing
 each component's rise across the cell gives it back, for three more values a record.
@@ -84,5 +85,4 @@ but friction holds the bulk along z, which then remembers for about 12 turnovers
 
 - A place's slots lie together, so a sample touches an eighth of each kilobyte. Slots outermost would be faster.
 - The budgets, spectra and higher moments of w under a wave stay withheld, as does `ww` in `statistics.h5` itself.
-- `status` and `until_converged` know only the planes' verdict.
 - No published table of a travelling wave's stresses by phase was found to compare with.

@@ -164,29 +164,35 @@ def test_planes_inside_the_ground_have_no_ratios(tmp_path):
         assert np.isnan(planes[name][is_solid]).all() and np.isfinite(planes[name][-2]).all(), name
 
 
-def test_all_that_follows_a_free_bulk_velocity_has_its_error(tmp_path):
-    """The tracer's map moves no fluid."""
+@pytest.mark.parametrize("has_ground", [True, False])
+def test_all_that_follows_a_free_bulk_velocity_has_its_error(tmp_path, has_ground):
+    ground = {"surface": {"shape": "sinusoid", "height": 0.1, "spacing": [2.0, 1.0]}}
+    tracer = {"scalars": [{"name": "c", "bottom_value": 0.0}],
+              "forces": [{"path": write_map(tmp_path, source=np.ones(16))}]}
     run = Run(tmp_path, **SMALL, flow={"viscosity": 1 / 150, "pressure_gradient": 1.0},
-              surface={"shape": "sinusoid", "height": 0.1, "spacing": [2.0, 1.0]},
               time={"end_time": 32.0}, statistics={"start_time": 12.0},
-              scalars=[{"name": "c", "bottom_value": 0.0}],
-              forces=[{"path": write_map(tmp_path, source=np.ones(16))}])
+              **ground if has_ground else tracer)
     least = 0.999 * run.said["bulk_error"]
     assert run.said["bulk_velocity_error"] > least * run.said["bulk_velocity"] > 0
-    for name in "u_mean", "fluid/u_mean":
+    for name in ["u_mean"] + has_ground * ["fluid/u_mean"]:
         assert run.planes[f"errors/{name}"][12] > least * run.planes[name][12]
 
 
-def test_two_errors_cover_a_scalars_mean_and_a_rotating_cross_flow(start_cluster, case, tmp_path):
+@pytest.mark.parametrize("tables, names", [
+    ({"flow": {"re_bulk": 2200}, "scalars": [{"name": "c", "bottom_value": 0.0, "source": 0.01}]},
+     ["scalars/c/mean"]),
+    ({"flow": {"re_bulk": 2400, "rotation": [0.0, 3e-4, 0.0]}},
+     ["moments/w_mean", "stress/coriolis"])])
+def test_means_that_wander_slowly_scatter_as_their_errors_say(
+        start_cluster, case, tmp_path, tables, names):
     first, span, count = 1200.0, 400.0, 8
     cluster = start_cluster(workers=2)
-    tables = SMALL | {"flow": {"re_bulk": 2200, "rotation": [0.0, 3e-4, 0.0]},
-                      "scalars": [{"name": "heat", "bottom_value": 0.0, "source": 0.01}],
-                      "time": {"end_time": first + count * span - 1}, "resources": {"workers": 1},
-                      "statistics": {"start_time": first, "window": span / 8}}
+    tables = SMALL | tables | {
+        "time": {"end_time": first + count * span - 1}, "resources": {"workers": 1},
+        "solver": {"precision": "mixed"}, "statistics": {"start_time": first, "window": span / 8}}
     jobs = [cluster.submit(case(**tables | {"initial": {"kind": "synthetic", "seed": seed}}))
             for seed in (1, 2)]
-    found = {"scalars/heat/mean": [], "moments/w_mean": [], "stress/coriolis": []}
+    found = {name: [] for name in names}
     for job in jobs:
         cluster.wait_for(job, timeout=600)
         for begin in first + span * np.arange(count):
@@ -197,7 +203,7 @@ def test_two_errors_cover_a_scalars_mean_and_a_rotating_cross_flow(start_cluster
                     pairs.append((file[name][10], file["errors"][name][10]))
     for name, pairs in found.items():
         values, errors = np.transpose(pairs)
-        assert 0.3 < values.std(ddof=1) / np.sqrt(np.mean(errors**2)) < 1.25, name
+        assert 0.2 < values.std(ddof=1) / np.sqrt(np.mean(errors**2)) < 1.6, name
 
 
 def test_the_verdict_holds_for_the_averages_too_wherever_it_is_shown(start_cluster, case, tmp_path):

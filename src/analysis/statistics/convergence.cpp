@@ -328,7 +328,7 @@ class Judge {
       found_.bulk_error = found_.wandering.speed_error();
     const double friction = judged(judged_series().mean(kept_));
     found_.friction_error = estimator.error_of([&](Index batch) {
-      return judged(judged_series().mean(kept_, estimator.pieces_in(batch))) / friction;
+      return judged(judged_series().mean(kept_, kept_.part(batch, count))) / friction;
     });
     return tested_error();
   }
@@ -350,7 +350,7 @@ class Judge {
     found_.re_tau_error = *found_.friction_error * found_.re_tau;
     for (Index batch = 0; batch < batches; ++batch)
       found_.friction_without_batch.push_back(
-          std::sqrt(stress_.mean(kept_, found_.estimator.pieces_in(batch))));
+          std::sqrt(stress_.mean(kept_, kept_.part(batch, batches))));
   }
 
   // The total stress's largest departure from the straight line between the walls. Samples of

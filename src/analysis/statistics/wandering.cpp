@@ -29,6 +29,12 @@ WindowTotals mean_of(std::span<const WindowTotals> totals, const std::vector<Win
   return mean;
 }
 
+// The mean over that many of its memories has only this part of the error that its noise implies.
+double reached_in(double memories) {
+  const double part = memories > 0 ? 1 - (1 - portable::exp(-memories)) / memories : 0;
+  return std::sqrt(std::max(part, 0.0));
+}
+
 InPlane turned(InPlane direction) { return {-direction[1], direction[0]}; }
 
 }  // namespace
@@ -47,7 +53,7 @@ Wandering::Wandering(const Case& settings, const Estimator& estimator,
     means.without_batch.push_back(mean_of(totals, pieces, estimator.gains_without(batch)));
   measure_flow(settings, estimator, means, duration);
   for (std::size_t number = 0; number < settings.scalars.size(); ++number)
-    measure_scalar(settings, estimator, means, number);
+    measure_scalar(settings, estimator, means, number, duration);
 }
 
 // The drag grows with the momentum at one rate along the flow, and at another across it. The rest
@@ -84,15 +90,12 @@ void Wandering::measure_flow(const Case& settings, const Estimator& estimator, c
     });
   };
   if (is_free) speed_error_ = error_from({across, -coriolis});
-  // The mean over a few of the direction's memories has only this part of a long mean's variance.
-  const double memories = duration * determinant / along;
-  const double part = memories > 0 ? 1 - (1 - portable::exp(-memories)) / memories : 0;
-  veer_error_ = error_from({coriolis, along}) * std::sqrt(std::max(part, 0.0));
+  veer_error_ = error_from({coriolis, along}) * reached_in(duration * determinant / along);
 }
 
 // Likewise, a wall's flux grows with its difference from the mean, and the rest of it is noise.
 void Wandering::measure_scalar(const Case& settings, const Estimator& estimator, const Means& means,
-                               std::size_t number) {
+                               std::size_t number, double duration) {
   const ScalarSettings& given = settings.scalars[number];
   const WindowTotals::Scalar& mean = means.all.scalars.at(number);
   const double height = height_of(settings.grid);
@@ -116,6 +119,7 @@ void Wandering::measure_scalar(const Case& settings, const Estimator& estimator,
             own.wall_flux.at(side) - rates.at(side) * (own.wall_value.at(side) - own.sum / height);
     return noise / (rates[0] + rates[1]);
   });
+  found.error *= reached_in(duration * (rates[0] + rates[1]) / height);
 }
 
 std::array<InPlane, 2> Wandering::shifts_of_velocity(double y, InPlane mean) const {

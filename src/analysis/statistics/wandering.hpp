@@ -38,7 +38,7 @@ class Wandering {
   void measure_flow(const Case& settings, const Estimator& estimator, const Means& means,
                     double duration);
   void measure_scalar(const Case& settings, const Estimator& estimator, const Means& means,
-                      std::size_t number);
+                      std::size_t number, double duration);
 
   std::array<InPlane, 2> walls_{};  // their mean velocities
   InPlane direction_{1, 0};

@@ -69,17 +69,19 @@ Convergence verdict_on(const Case& settings, double turnovers, const auto& stres
   return judge(settings, windows, own, [](std::span<double>) {});
 }
 
-// Scatter of 4%, which is remembered for half a turnover, as in a small box.
+// Scatter of 4%, which is remembered for that many turnovers. In a small box it is a half.
 class Noise {
  public:
-  explicit Noise(unsigned seed) : random_(seed), value_(normal_(random_)) {}
+  explicit Noise(unsigned seed, double turnovers = 0.5)
+      : turnovers_(turnovers), random_(seed), value_(normal_(random_)) {}
   double operator()() {
-    const double memory = std::exp(-2 / kSamplesInTurnover);
+    const double memory = std::exp(-1 / (turnovers_ * kSamplesInTurnover));
     value_ = memory * value_ + std::sqrt(1 - memory * memory) * normal_(random_);
     return 1 + 0.04 * value_;
   }
 
  private:
+  double turnovers_;
   std::mt19937 random_;
   std::normal_distribution<> normal_;
   double value_;
@@ -298,6 +300,23 @@ TEST(Convergence, UnderAFixedGradientTheBulkVelocityIsTestedAndItsErrorCoversThe
   }
   EXPECT_GT(covered / kSeeds, 0.92);
   EXPECT_GT(refused, 0);
+}
+
+TEST(Convergence, AnEkmanLayersBatchesOutlastTheMemoryOfItsFriction) {
+  constexpr unsigned kSeeds = 200;
+  Case settings = channel();
+  settings.flow.bulk_velocity.reset();
+  settings.flow.pressure_gradient = kFriction * kFriction;
+  settings.flow.rotation[kV] = 0.005;  // its inertial period is 38 turnovers
+  settings.statistics.start_time = 0;
+  double covered = 0;
+  for (unsigned seed = 0; seed < kSeeds; ++seed) {
+    Noise noise(seed, 5);
+    const Convergence found = verdict_on(settings, 80, [&](double) { return noise(); });
+    const double missed = found.friction_velocity / kFriction - 1;
+    covered += std::abs(missed) < 2 * found.friction_error.value() ? 1 : 0;
+  }
+  EXPECT_GT(covered / kSeeds, 0.89);
 }
 
 TEST(Convergence, TheTimeStillNeededIsAboutRight) {

@@ -236,7 +236,7 @@ TEST(Angles, HalfATurnHasTheErrorAndTheImageOfAnyOtherAngle) {
   // sides.
   Case turned = settings;
   const Statistics plain = save.statistics(settings);
-  ASSERT_GT(plain.convergence().batches, 0);
+  ASSERT_GT(plain.convergence().batches(), 0);
   turned.walls.top_velocity[1] = values(plain, "moments/w_mean").back();
   const Statistics statistics = save.statistics(turned);
   EXPECT_NEAR(std::abs(values(statistics, "walls/veer")[1]), 180, 1e-6);
@@ -259,7 +259,7 @@ TEST(Errors, InWallUnitsTakeInThoseOfTheUnits) {
       time = {steps = 1, dt = 0.1})",
                                    "channel.toml");
   const Statistics statistics = last_save(settings, {.last_step = 4000}).statistics(settings);
-  ASSERT_GT(statistics.convergence().batches, 0);
+  ASSERT_GT(statistics.convergence().batches(), 0);
   const auto share = [&](const char* name, Index place) {
     const Quantity quantity = statistics.in_wall_units(*statistics.find(name));
     return std::abs(quantity.errors.at(place) / quantity.values.at(place));
