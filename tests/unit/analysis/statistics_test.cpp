@@ -371,7 +371,7 @@ TEST(Statistics, ALaminarFlowHasNoSkewnessRatherThanNoise) {
 
 TEST(Statistics, ANewerFormatIsRefused) {
   Json stored = parse_cbor(ObservedSummary().encoded());
-  stored["format"] = 3;
+  stored["format"] = stored["format"].get<Index>() + 1;
   EXPECT_THROW(ObservedSummary::decoded(encode(stored)), std::runtime_error);
 }
 
