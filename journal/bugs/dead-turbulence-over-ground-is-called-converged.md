@@ -13,3 +13,8 @@ windows that each last a turnover. That needs no new sums, so stored jobs are ju
 **Test.** `test_turbulence_that_has_died_over_ground_has_not_converged`.
 
 **Cost.** One more small sum over the ranks for each verdict.
+
+**Under a cycle,** a laminar flow is not steady either. So each window also keeps eight harmonics of its samples' phases, and
+the flow is laminar if those and a parabola in time leave under 1e-3 of vv in the latest 24 or 16 windows. Three dead flows over a
+sinusoid left 4e-6 to 5e-4, and a turbulent one in a box of 6 by 3 left 4e-2. A fit to the whole span failed, since the tail of the
+transient left 6e-3. Windows of 0.4.0 lack the harmonics, and two cycles at once are not fitted.

@@ -98,9 +98,10 @@ def test_a_steady_wake_is_laminar_and_has_no_variance_on_the_moving_grid(tmp_pat
     assert run.said["verdict"] == "Converged to a laminar flow."
 
 
-def test_turbulence_that_has_died_over_ground_has_not_converged(tmp_path):
+@pytest.mark.parametrize("pulse", [{}, {"pulsation": {"amplitude": 0.3, "period": 13.0}}])
+def test_turbulence_that_has_died_over_ground_has_not_converged(tmp_path, pulse):
     run = Run(tmp_path, grid={"size": [1.0, 1.0, 1.0], "cells": [8, 16, 8], "stretch": 1.4},
-              walls=OPEN, flow={"re_bulk": 350},
+              walls=OPEN, flow={"re_bulk": 350} | pulse,
               surface={"shape": "sinusoid", "height": 0.2, "spacing": 1.0},
               time={"end_time": 600.0, "until_converged": 0.005})
     assert "the turbulence has died away" in run.said["verdict"]
@@ -225,3 +226,47 @@ def test_the_verdict_holds_for_the_averages_too_wherever_it_is_shown(start_clust
             assert file.attrs["verdict"] == summary["statistics"]["verdict"] == shown["verdict"]
         _, plots = Api.leader(cluster).get(f"/v1/jobs/{job}/plots")
         assert plots["note"].startswith(shown["verdict"])
+
+
+@pytest.mark.parametrize("first, last, nusselt", [(0.0, 1.0, 5), (1.0, 0.0, 6)])
+def test_the_nusselt_number_goes_by_the_flow_within_the_span(tmp_path, first, last, nusselt):
+    """The mixed mean of a parabola is 4/5 of its peak, and its plain mean 2/3."""
+    run = Run(tmp_path, grid=CHANNEL, initial={"kind": "rest"}, time={"end_time": 120.0},
+              flow={"viscosity": 0.1, "bulk_velocity": [[0.0, first], [1.0, last]]},
+              scalars=[{"name": "heat", "bottom_value": 0.0, "top_value": 0.0, "source": 1.0}],
+              statistics={"start_time": 60.0, "every_steps": 1})
+    assert run.planes["scalars/heat/nusselt"][0] == pytest.approx(nusselt, rel=0.02)
+
+
+def test_a_source_that_is_over_leaves_the_nusselt_number_that_of_the_walls(tmp_path):
+    run = Run(tmp_path, grid=CHANNEL, initial=LAMINAR, flow={"re_bulk": 10},
+              scalars=[{"name": "heat", "bottom_value": 1.0, "top_value": 0.0}],
+              forces=[{"path": write_map(tmp_path, source=np.ones(16)),
+                       "factor": [[1.0, 1.0], [2.0, 0.0]]}],
+              time={"end_time": 120.0}, statistics={"start_time": 60.0})
+    assert run.planes["scalars/heat/nusselt"][0] == pytest.approx(1, rel=1e-3)
+
+
+def test_until_converged_waits_for_a_scalars_wall_to_change(tmp_path):
+    run = Run(tmp_path, grid=CHANNEL, initial=LAMINAR, flow={"re_bulk": 10},
+              scalars=[{"name": "heat", "bottom_value": [[100.0, 1.0], [101.0, 3.0]],
+                        "top_value": 0.0}], time={"end_time": 2000.0, "until_converged": 0.005})
+    assert run.said["converged"] and run.summary["time"] < 2000
+    assert run.planes["scalars/heat/wall_value"][0] == pytest.approx(3)
+
+
+def test_a_layer_that_a_ramped_force_drives_has_shear(tmp_path):
+    run = Run(tmp_path, grid=CHANNEL, initial=LAMINAR, flow={"viscosity": 0.1},
+              scalars=[{"name": "heat", "bottom_value": 0.0, "top_value": 1.0, "buoyancy": 0.01}],
+              forces=[{"path": write_map(tmp_path, force_x=np.full(16, 0.3)),
+                       "factor": [[0.0, 0.0], [1.0, 1.0]]}],
+              time={"end_time": 150.0}, statistics={"start_time": 60.0})
+    assert run.said["converged"] and "wall_units/u_mean" in run.planes
+
+
+def test_convection_whose_drive_has_stopped_has_no_shear(tmp_path):
+    flow = {"viscosity": 0.04, "bulk_velocity": [[1.0, 1.0], [2.0, 0.0]]}
+    run = Run(tmp_path, **ROLLS | {"flow": flow}, scalars=[HEAT], time={"end_time": 500.0},
+              statistics={"start_time": 250.0})
+    assert run.said["converged"] and "wall_units/u_mean" not in run.planes
+    assert np.isnan(run.planes["errors/vv"]).all()

@@ -11,10 +11,12 @@
 #include "analysis/statistics/own_heights.hpp"
 #include "analysis/statistics/plumes.hpp"
 #include "analysis/statistics/pulse.hpp"
+#include "analysis/statistics/repetition.hpp"
 #include "analysis/statistics/walls.hpp"
 #include "analysis/statistics/withheld.hpp"
 #include "base/json.hpp"
 #include "base/portable_math.hpp"
+#include "case/extremes.hpp"
 #include "case/relief.hpp"
 
 namespace millrace::inline analysis {
@@ -58,15 +60,14 @@ constexpr double kSurelyLaminarReynolds = 300;
 constexpr const char* kTurbulence = "the turbulent energy";
 
 // Whether a laminar flow is the answer to the case, and not a run that went wrong.
-bool asks_for_laminar_flow(const Case& settings) {
+bool asks_for_laminar_flow(const Case& held) {
   const bool slow =
-      std::abs(stirring_speed(settings)) < kSurelyLaminarReynolds * settings.flow.viscosity;
-  return is_sheared(settings) &&
-         (settings.initial.kind == StartKind::laminar || (slow && convective_speed(settings) == 0));
+      std::abs(stirring_speed(strongest_flow(held))) < kSurelyLaminarReynolds * held.flow.viscosity;
+  return held.initial.kind == StartKind::laminar || (slow && convective_speed(held) == 0);
 }
 
 bool has_obstacles(const Case& settings) {
-  return relief_of(settings).exists() || terms::traits_of(settings).is_local;
+  return relief_of(settings).exists() || terms::traits_of(settings).takes_momentum;
 }
 
 class Judge {
@@ -84,7 +85,10 @@ class Judge {
       sampled_.push_back(window);
       weights_.push_back(window.weight);
     }
-    if (places_.empty()) return {.verdict = "Not converged: there are no samples yet."};
+    if (places_.empty())
+      return {.held = settings_,
+              .is_sheared = is_sheared(settings_, settings_),
+              .verdict = "Not converged: there are no samples yet."};
     totals_.reserve(places_.size());
     for (const Index place : places_) totals_.push_back(own_.totals(place, windows_.all[place]));
     sum_(values_of(std::span(totals_)));
@@ -97,7 +101,7 @@ class Judge {
     is_frozen_ = is_frozen();
     found_.stress_balance_error = stress_balance_error();
     decide();
-    if (may_keep_a_pattern_of_rolls(settings_)) found_.friction_error.reset();
+    if (!sheared_) found_.friction_error.reset();
     return found_;
   }
 
@@ -151,9 +155,12 @@ class Judge {
     kept_ = {first, std::ssize(places_)};
     found_.windows = {places_[first], places_.back() + 1};
     found_.total = windows_.total(found_.windows);
+    found_.held = held_within(settings_, found_.total.first_time, found_.total.last_time);
+    sheared_ = is_sheared(settings_, found_.held);
     pulse_ = PulseFit(settings_, {sampled_.begin() + first, sampled_.end()});
     found_.estimator = {pulse_, 0};
-    course_ = Course(settings_, weights_, levelled(totals_, sampled_, pulse_, settings_));
+    course_ =
+        Course(found_.held, sheared_, weights_, levelled(totals_, sampled_, pulse_, settings_));
     stress_ = stress_along_mean();
     found_.friction_velocity = std::sqrt(stress_.mean(kept_));
     found_.re_tau = found_.friction_velocity / settings_.flow.viscosity;
@@ -250,6 +257,9 @@ class Judge {
     if (!sheared_ || !has_obstacles(settings_) ||
         convection_in(settings_, sampled_.back().first_time, sampled_.back().last_time) > 0)
       return false;
+    if (period_of_cycle(settings_) && found_.turnovers >= kFewestTurnovers &&
+        repeats_with_cycle(pulse_.pieces(), std::span(course_.vv.values).subspan(kept_.begin)))
+      return true;
     const Range later = turnover_before(places_.back() + 1), earlier = turnover_before(later.begin);
     if (earlier.empty()) return false;
     std::array change{own_.change_of_vv(windows_, earlier, later)};
@@ -322,8 +332,9 @@ class Judge {
   double use_batches(Index count, double widening = 1) {
     const Estimator& estimator = found_.estimator = {pulse_, count, widening};
     if (estimator.batches() == 0) return 0;
-    found_.wandering = {settings_, estimator, std::span(totals_).subspan(kept_.begin), found_.total,
-                        duration_};
+    if (sheared_)
+      found_.wandering = {settings_, estimator, std::span(totals_).subspan(kept_.begin),
+                          found_.total, duration_};
     if (has_known_friction() || (!settings_.flow.bulk_velocity && found_.wandering.flows_through()))
       found_.bulk_error = found_.wandering.speed_error();
     const double friction = judged(judged_series().mean(kept_));
@@ -399,7 +410,8 @@ class Judge {
       needed = turnovers * std::max(error * error / (wanted * wanted), balance / balance_limit);
     std::string fault;
     const bool has_scale = has_something_to_judge() && turnover_speed_ > 0;
-    const bool lacks_eddies = has_scale && is_laminar() && !asks_for_laminar_flow(settings_);
+    const bool lacks_eddies =
+        has_scale && is_laminar() && !(sheared_ && asks_for_laminar_flow(found_.held));
     if (!has_scale) {
       fault = sheared_ ? "there is no wall stress" : "nothing stirs the fluid";
     } else if (lacks_eddies) {
@@ -443,7 +455,7 @@ class Judge {
     found_.converged = fault.empty();
     if (has_scale && !lacks_eddies)
       found_.time_needed = found_.converged ? 0 : (needed - turnovers) / turnover_speed_;
-    found_.remarks = remarks_on_withheld(settings_, found_.batches() > 0);
+    found_.remarks = remarks_on_withheld(settings_, found_);
     found_.verdict = !found_.converged ? text_of({fault, found_.time_needed}, found_.batches() > 0)
                      : is_laminar()    ? "Converged to a laminar flow."
                                        : "Converged.";
@@ -455,7 +467,6 @@ class Judge {
   OwnHeights own_;
   const SumOverHeights& sum_;
   double friction_walls_ = static_cast<double>(friction_walls(settings_).size());  // how many
-  bool sheared_ = is_sheared(settings_);
 
   // Of the windows that have samples within the span.
   std::vector<Index> places_;
@@ -472,6 +483,7 @@ class Judge {
   double duration_ = 0;
   bool is_frozen_ = false;
   Convergence found_;
+  bool& sheared_ = found_.is_sheared;
 };
 
 }  // namespace

@@ -27,6 +27,8 @@ struct Convergence {
 
   Range windows;  // those averaged
   Window total;
+  Case held;  // with its timetables cut down to that span
+  bool is_sheared = true;
   std::optional<double> transient_end;  // if windows before this time were left out unasked
   Estimator estimator;                  // its pieces are the windows that have samples
   Wandering wandering;

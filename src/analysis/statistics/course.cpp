@@ -50,7 +50,8 @@ std::vector<WindowTotals> levelled(std::vector<WindowTotals> totals,
   return totals;
 }
 
-Course::Course(const Case& settings, std::vector<double> weights, std::vector<WindowTotals> windows)
+Course::Course(const Case& settings, bool is_sheared, std::vector<double> weights,
+               std::vector<WindowTotals> windows)
     : weights_(std::move(weights)), totals_(std::move(windows)) {
   const double height = height_of(settings.grid);
   turbulent_energy = series_of(&WindowTotals::turbulent_energy);
@@ -59,7 +60,7 @@ Course::Course(const Case& settings, std::vector<double> weights, std::vector<Wi
       series_of([&](const WindowTotals& totals) { return buoyancy_transfer(totals, settings); });
 
   // Without shear the mean flow is only noise. With it, buoyancy can settle long after friction.
-  if (is_sheared(settings)) {
+  if (is_sheared) {
     const auto add_bulk = [&](const char* name, std::size_t axis) {
       free_bulks.push_back(
           {name,

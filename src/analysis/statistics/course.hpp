@@ -33,8 +33,9 @@ std::vector<WindowTotals> levelled(std::vector<WindowTotals> totals,
 class Course {
  public:
   Course() = default;
-  // Each window has a weight, and totals over all heights.
-  Course(const Case& settings, std::vector<double> weights, std::vector<WindowTotals> windows);
+  // The case is held within the span. Each window has a weight, and totals over all heights.
+  Course(const Case& settings, bool is_sheared, std::vector<double> weights,
+         std::vector<WindowTotals> windows);
 
   Series series_of(const auto& value) const {
     Series series{weights_};

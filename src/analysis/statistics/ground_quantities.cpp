@@ -32,7 +32,7 @@ void add_fluid_averages(const Averages& averages, std::vector<Quantity>& quantit
   const auto of_plane = [&](const char* name) {
     return column(find_quantity(quantities, name)->values);
   };
-  const WallNormalColumn share = column(averages.fluid_shares);
+  const WallNormalColumn share = column(averages.regime.fluid_shares);
   const WallNormalColumn per = share.apply([](double open) { return open > 0 ? 1 / open : NAN; });
   const auto add = [&](const std::string& name, int power, const WallNormalColumn& values) {
     quantities.push_back({"fluid/" + name, {power, 0}, {std::begin(values), std::end(values)}});

@@ -94,7 +94,7 @@ LocalAverage::LocalAverage(const Case& settings, Index number, const Windows& wi
       record_(shape_.record) {
   choose_pieces(windows);
   without_batch_.resize(batches());
-  for (Named& quantity : quantities_) quantity.why_no_errors = why_no_errors(settings);
+  for (Named& quantity : quantities_) quantity.why_no_errors = why_no_errors(whole_);
   Window mean;
   for (std::size_t n = 0; const double gain : estimator_.gains())
     mean.join(estimator_.pulse().pieces()[n++], gain);
@@ -261,11 +261,12 @@ void LocalAverage::survey(const Box& places, const double* sums,
 }
 
 double LocalAverage::relative_error() const {
-  return largest_error_ > 0 ? largest_error_ / usual_speed(settings_) : 0;
+  const double speed = usual_speed(whole_.held);
+  return largest_error_ > 0 ? largest_error_ / (speed > 0 ? speed : usual_speed(settings_)) : 0;
 }
 
 double LocalAverage::largest_error() const {
-  return batches() > 0 && why_no_errors(settings_).empty() ? relative_error() : kUnknown;
+  return batches() > 0 && why_no_errors(whole_).empty() ? relative_error() : kUnknown;
 }
 
 Shortfall LocalAverage::shortfall() const {
@@ -302,7 +303,7 @@ std::string LocalAverage::verdict() const {
     text += " Its stresses include the pulsation, since it is not by the phases of that.";
   if (std::ranges::count(quantities_, kBecauseOfRamp, &Named::why_no_values) > 0)
     text.append(" ").append(kBecauseOfRamp);
-  if (const std::string_view why = why_no_errors(settings_); batches() > 0 && !why.empty())
+  if (const std::string_view why = why_no_errors(whole_); batches() > 0 && !why.empty())
     text.append(" ").append(why);
   return text;
 }

@@ -46,7 +46,7 @@ class LocalAverage {
               const std::function<void(std::span<double>)>& take_maxima);
 
   // These three are valid after either.
-  double largest_error() const;  // of a mean velocity, over the case's usual_speed; or NaN
+  double largest_error() const;  // of a mean velocity, over the span's usual_speed; or NaN
   Shortfall shortfall() const;
   std::string verdict() const;
 

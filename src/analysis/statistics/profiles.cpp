@@ -177,7 +177,7 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& given)
     add("moments/veer", {}, veer);
     quantities.back().is_angle = true;
   }
-  if (!is_sheared(settings)) add("moments/uu_plus_ww", {2, 0}, u.variance + w.variance);
+  if (!averages.regime.is_sheared) add("moments/uu_plus_ww", {2, 0}, u.variance + w.variance);
   add("moments/w_mean", {1, 0}, w.mean);
   add("moments/p_mean", {2, 0}, p.mean - (p.mean * d.dy).sum() / height_of(settings.grid),
       is_buoyant(settings) ? 0 : 1);

@@ -10,6 +10,14 @@
 
 namespace millrace::inline analysis {
 
+// What a whole span is like, by which the quantities of each part of it are defined too.
+struct Regime {
+  bool is_sheared = true;
+  bool is_driven_past_walls = true;
+  std::array<bool, kMostScalars> has_source{};
+  std::vector<double> fluid_shares;  // as fluid_shares_of gives them
+};
+
 // Each statistic's mean rows, rising in height. It has none if no sample had it.
 struct Averages : ByStatistic<std::vector<double>> {
   Symmetry symmetry;
@@ -18,8 +26,7 @@ struct Averages : ByStatistic<std::vector<double>> {
   std::vector<double> swing;
   std::array<InPlane, 2> wall_shifts{};  // as Window::mean_wall_shifts
   bool walls_change = false;             // their velocities, between the first sample and the last
-  double first_time = 0, last_time = 0;
-  std::vector<double> fluid_shares;  // as fluid_shares_of gives them
+  Regime regime;
 
   // The mean of u and w without that.
   InPlane steady_velocity(Index j) const {

@@ -5,21 +5,12 @@
 #include "analysis/statistics/column.hpp"
 #include "analysis/statistics/wall_quantities.hpp"
 #include "analysis/statistics/walls.hpp"
-#include "case/terms/forces.hpp"
 
 namespace millrace::inline analysis {
 namespace {
 
 // Of the lower wall, and of the upper.
 using AtWalls = std::array<double, 2>;
-
-// Under rotation about y the fluid stays behind walls that move, even if nothing drives it.
-bool flows_past_walls(const Case& settings) {
-  constexpr double kRounding = 1e-12;
-  return norm(through_flow(settings)) > kRounding * usual_speed(settings) ||
-         (settings.flow.rotation[kV] != 0 && !settings.flow.geostrophic_wind &&
-          mean_wall_velocity(settings) != InPlane{});
-}
 
 class ScalarProfiles {
  public:
@@ -109,7 +100,7 @@ class ScalarProfiles {
 
   // Weighted by the flow past the walls, along its mean direction, if there is one.
   double bulk() const {
-    if (!flows_past_walls(settings_)) return (d_.dy * mean_).sum() / d_.dy.sum();
+    constexpr double kAtRest = 1e-6;
     InPlane flow{}, carried{};
     for (Index j = 0; j < settings_.grid.ny(); ++j) {
       const InPlane past = less(averages_.steady_velocity(j), mean_wall_velocity(settings_));
@@ -118,6 +109,11 @@ class ScalarProfiles {
         carried.at(axis) += d_.dy[j] * past.at(axis) * mean_[j];
       }
     }
+    const bool coasts = averages_.regime.is_sheared && is_driven_past_walls(settings_) &&
+                        !drives_of(settings_).pulsation &&
+                        norm(flow) > kAtRest * usual_speed(settings_);
+    if (!averages_.regime.is_driven_past_walls && !coasts)
+      return (d_.dy * mean_).sum() / d_.dy.sum();
     return dot(carried, flow) / dot(flow, flow);
   }
 
@@ -125,7 +121,7 @@ class ScalarProfiles {
   bool passes_across() const {
     const bool held_below = scalar_.values[0].has_value(),
                held_above = scalar_.values[1].has_value();
-    if (scalar_.source != 0 || terms::mapped_sources(settings_, scalar_).greatest > 0) return false;
+    if (averages_.regime.has_source.at(number_)) return false;
     if (held_below && held_above) return given_[0] != given_[1];
     if (held_below || held_above) return given_[held_below ? 1 : 0] != 0;
     return given_[0] != 0 && given_[1] != 0 && (given_[0] < 0) != (given_[1] < 0);
@@ -165,7 +161,7 @@ void add_scalar_quantities(const Averages& averages, const Case& settings,
     rising_buoyancy[0] += settings.scalars[number].buoyancy * profiles.wall_flux()[0];
     rising_buoyancy[1] -= settings.scalars[number].buoyancy * profiles.wall_flux()[1];
   }
-  if (!is_buoyant(settings) || !is_sheared(settings)) return;
+  if (!is_buoyant(settings) || !averages.regime.is_sheared) return;
   Quantity length{"walls/obukhov_length", {0, 1}, {}, {Abscissa::boundary_y}};
   for (std::size_t side = 0; const InPlane stress : steady_stresses(averages, settings)) {
     const double size = size_of_stress(stress, settings);

@@ -10,6 +10,7 @@
 #include "analysis/statistics/walls.hpp"
 #include "analysis/statistics/withheld.hpp"
 #include "case/scales.hpp"
+#include "case/terms/forces.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -61,6 +62,20 @@ double bulk_velocity_of(const std::vector<Quantity>& quantities, const Grid& gri
   return flow / height_of(grid);
 }
 
+Regime regime_of(const Case& settings, const Convergence& span) {
+  const std::array times{span.total.first_time, middle_time(span.total), span.total.last_time};
+  const auto is_driven = [&](double time) {
+    return is_driven_past_walls(steady_at(settings, time));
+  };
+  Regime regime{.is_sheared = span.is_sheared,
+                .is_driven_past_walls = std::ranges::any_of(times, is_driven),
+                .fluid_shares = fluid_shares_of(settings)};
+  for (std::size_t n = 0; const ScalarSettings& scalar : span.held.scalars)
+    regime.has_source.at(n++) =
+        scalar.source != 0 || terms::mapped_sources(span.held, scalar).greatest > 0;
+  return regime;
+}
+
 }  // namespace
 
 Statistics::Statistics(const Case& settings, Windows windows, ArraySource& arrays,
@@ -69,7 +84,6 @@ Statistics::Statistics(const Case& settings, Windows windows, ArraySource& array
       spoilt_(spoilt),
       stored_(std::move(windows)),
       swing_(settings),
-      fluid_shares_(fluid_shares_of(settings)),
       bulk_velocity_error_(kUnknown) {
   const auto sums_of = [&](Statistic statistic) {
     sums_(statistic) = read(kind_of(statistic), {0, stored_.count()}, arrays);
@@ -77,6 +91,7 @@ Statistics::Statistics(const Case& settings, Windows windows, ArraySource& array
   };
   convergence_ = judge(
       settings, stored_, sums_of, [](std::span<double>) {}, span);
+  regime_ = regime_of(settings, convergence_);
   symmetry_ = symmetry_of(settings, total().first_time, total().last_time);
   if (stored_.are_locked_to_walls(settings, convergence_.windows, costly_period(settings)))
     forget_evenly_spaced_costly_samples();
@@ -100,12 +115,12 @@ Statistics::Statistics(const Case& settings, Windows windows, ArraySource& array
     raise_errors_to_floors();
   }
   withhold_spoilt(quantities_);
-  if (may_keep_a_pattern_of_rolls(settings)) bulk_velocity_error_ = kUnknown;
+  if (!regime_.is_sheared) bulk_velocity_error_ = kUnknown;
 }
 
 void Statistics::withhold_spoilt(std::span<Quantity> quantities) const {
   if (spoilt_ == Spoilt::kept) return;
-  for (Quantity& quantity : quantities) withhold(quantity, settings_);
+  for (Quantity& quantity : quantities) withhold(quantity, settings_, convergence_);
 }
 
 // The bulk's speed comes first.
@@ -232,9 +247,7 @@ Averages Statistics::average(std::span<const double> gains) const {
   add_swing(joined.mean_phase(), averages);
   averages.wall_shifts = joined.mean_wall_shifts();
   averages.walls_change = walls_change_within(settings_, joined.first_time, joined.last_time);
-  averages.first_time = joined.first_time;
-  averages.last_time = joined.last_time;
-  averages.fluid_shares = fluid_shares_;
+  averages.regime = regime_;
   return averages;
 }
 
@@ -340,7 +353,7 @@ double Statistics::bulk_velocity() const { return bulk_velocity_of(quantities_, 
 double Statistics::re_tau() const { return total().samples > 0 ? convergence_.re_tau : kUnknown; }
 double Statistics::re_tau_error() const { return convergence_.re_tau_error.value_or(kUnknown); }
 
-bool Statistics::has_wall_units() const { return re_tau() > 0 && is_sheared(settings_); }
+bool Statistics::has_wall_units() const { return re_tau() > 0 && regime_.is_sheared; }
 
 double Statistics::wall_unit(Dimension dimension, const std::vector<Quantity>& quantities,
                              double friction) const {

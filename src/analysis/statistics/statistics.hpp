@@ -74,7 +74,7 @@ class Statistics {
   Windows stored_;
   Swing swing_;
   Symmetry symmetry_;
-  std::vector<double> fluid_shares_;
+  Regime regime_;
   ByStatistic<Stored> sums_;
   Convergence convergence_;
   std::vector<Index> places_;  // of `windows_`, among those stored

@@ -35,7 +35,7 @@ std::array<Column, 2> shear_of(const Column& u, const Column& w, const Case& set
 
 void add_surface_layer_quantities(const Averages& averages, const Case& settings,
                                   std::vector<Quantity>& quantities) {
-  if (!is_sheared(settings)) return;
+  if (!averages.regime.is_sheared) return;
   const Column zero(0.0, settings.grid.ny());
   const auto of = [&](const std::string& name) {
     const Quantity* const found = find_quantity(quantities, name);

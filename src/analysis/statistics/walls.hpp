@@ -34,7 +34,11 @@ Case with_walls_shifted(Case settings, const WallShifts& shifts);
 double size_of_stress(InPlane stress, const Case& settings);
 
 // False for a flow that only buoyancy stirs. Its mean stress is noise, and it has no wall units.
-bool is_sheared(const Case& settings);
+// `held` is the case as held_within gives it for a span.
+bool is_sheared(const Case& settings, const Case& held);
+
+// By the drive of time 0.
+bool is_driven_past_walls(const Case& settings);
 
 // Whether the planes' mean velocity swings of itself: with the walls, or in the inertial
 // oscillation that rotation about y allows. That is no turbulence, so moments are then about each

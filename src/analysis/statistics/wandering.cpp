@@ -41,7 +41,6 @@ InPlane turned(InPlane direction) { return {-direction[1], direction[0]}; }
 
 Wandering::Wandering(const Case& settings, const Estimator& estimator,
                      std::span<const WindowTotals> totals, const Window& span, double duration) {
-  if (estimator.batches() == 0 || !is_sheared(settings)) return;
   for (const std::size_t side : {0, 1})
     for (const std::size_t axis : {0, 1})
       walls_.at(side).at(axis) =

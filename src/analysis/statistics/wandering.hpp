@@ -11,7 +11,8 @@ namespace millrace::inline analysis {
 class Wandering {
  public:
   Wandering() = default;
-  // `totals` are those of the estimator's pieces, which cover `span` and last for `duration`.
+  // For a sheared flow that has batches. `totals` are those of the estimator's pieces, which cover
+  // `span` and last for `duration`.
   Wandering(const Case& settings, const Estimator& estimator, std::span<const WindowTotals> totals,
             const Window& span, double duration);
 

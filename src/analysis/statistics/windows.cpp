@@ -61,7 +61,11 @@ Window Window::of_sample(const Case& settings, double time, double weight) {
   if (period_of_cycle(settings)) {
     const Phasor phase = phase_of_cycle(settings, time);
     sample.phase = {weight * phase.real(), weight * phase.imag()};
-    sample.phase_weight = weight;
+    sample.phase_weight = sample.harmonics_weight = weight;
+    for (Phasor harmonic = weight; InPlane & sum : sample.harmonics) {
+      harmonic *= phase;
+      sum = {harmonic.real(), harmonic.imag()};
+    }
   }
   if (const auto& pulsation = drives_of(settings).pulsation) {
     sample.pulse = pulse_at(*pulsation, time, weight);
@@ -80,11 +84,14 @@ void Window::join(const Window& later, double gain) {
   for (const std::size_t part : {0, 1}) {
     phase.at(part) += gain * later.phase.at(part);
     pulse.at(part) += gain * later.pulse.at(part);
+    for (std::size_t n = 0; n < harmonics.size(); ++n)
+      harmonics.at(n).at(part) += gain * later.harmonics.at(n).at(part);
     for (const std::size_t side : {0, 1})
       wall_shifts.at(side).at(part) += gain * later.wall_shifts.at(side).at(part);
   }
   phase_weight += gain * later.phase_weight;
   pulse_weight += gain * later.pulse_weight;
+  harmonics_weight += gain * later.harmonics_weight;
   for (std::size_t n = 0; n < levels.size(); ++n) levels.at(n) += gain * later.levels.at(n);
 }
 
@@ -241,7 +248,7 @@ bool Windows::are_locked_to_walls(const Case& settings, Range windows, Index eve
 }
 
 MILLRACE_JSON(Window, first_time, last_time, samples, weight, budget_samples, phase, phase_weight,
-              wall_shifts, pulse, pulse_weight, levels)
+              wall_shifts, pulse, pulse_weight, levels, harmonics, harmonics_weight)
 MILLRACE_JSON(Turns, lean, is_steered, is_waiting)
 
 void to_json(Json& json, const Windows& value) {

@@ -44,6 +44,9 @@ struct Window {
   double pulse_weight = 0;
   // The weighted sums of each scalar's *level*, if Windows::has_levels.
   ScalarLevels levels{};
+  // As `phase` and its weight, for the cycle's harmonics from the first on.
+  Turns::Lean harmonics{};
+  double harmonics_weight = 0;
 
   static Window of_sample(const Case& settings, double time, double weight);
   // Its weight and its weighted sums count `gain` times.

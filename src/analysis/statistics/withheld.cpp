@@ -32,17 +32,15 @@ void blank(std::vector<double>& numbers) { std::ranges::fill(numbers, std::nan("
 
 bool counts_wave_as_turbulence(const Case& settings) { return WallWave(settings, {}).travels(); }
 
-bool may_keep_a_pattern_of_rolls(const Case& settings) { return !is_sheared(settings); }
-
-std::string_view why_no_errors(const Case& settings) {
-  return may_keep_a_pattern_of_rolls(settings) ? kBecauseOfRolls : "";
+std::string_view why_no_errors(const Convergence& span) {
+  return span.is_sheared ? "" : kBecauseOfRolls;
 }
 
-void withhold(Quantity& quantity, const Case& settings) {
+void withhold(Quantity& quantity, const Case& settings, const Convergence& span) {
   if (counts_wave_as_turbulence(settings) && is_spoilt_by_wave(quantity.name)) {
     quantity.why_no_values = quantity.why_no_errors = kBecauseOfWave;
     blank(quantity.values);
-  } else if (may_keep_a_pattern_of_rolls(settings)) {
+  } else if (!span.is_sheared) {
     quantity.why_no_errors = kBecauseOfRolls;
   } else {
     return;
@@ -51,11 +49,10 @@ void withhold(Quantity& quantity, const Case& settings) {
   blank(quantity.errors_in_wall_units);
 }
 
-std::string remarks_on_withheld(const Case& settings, bool has_errors) {
+std::string remarks_on_withheld(const Case& settings, const Convergence& span) {
   std::string remarks;
   if (counts_wave_as_turbulence(settings)) remarks.append(" ").append(kBecauseOfWave);
-  if (has_errors && may_keep_a_pattern_of_rolls(settings))
-    remarks.append(" ").append(kBecauseOfRolls);
+  if (span.batches() > 0 && !span.is_sheared) remarks.append(" ").append(kBecauseOfRolls);
   return remarks;
 }
 

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "analysis/statistics/convergence.hpp"
 #include "analysis/statistics/quantity.hpp"
 
 namespace millrace::inline analysis {
@@ -13,15 +14,13 @@ bool counts_wave_as_turbulence(const Case& settings);
 
 // Convection without shear forms rolls that can keep their direction, number and shape for longer
 // than any run. Its batches then agree far better than its seeds do, and one run cannot tell when.
-bool may_keep_a_pattern_of_rolls(const Case& settings);
-
-// A sentence or two if every error of the case is withheld, and else empty.
-std::string_view why_no_errors(const Case& settings);
+// This says so in a sentence or two, and is empty for any other flow.
+std::string_view why_no_errors(const Convergence& span);
 
 // Blanks whichever of its values and errors a wave or the rolls spoil.
-void withhold(Quantity& quantity, const Case& settings);
+void withhold(Quantity& quantity, const Case& settings, const Convergence& span);
 
 // Sentences for the verdict, each after a space. Empty if nothing is withheld.
-std::string remarks_on_withheld(const Case& settings, bool has_errors);
+std::string remarks_on_withheld(const Case& settings, const Convergence& span);
 
 }  // namespace millrace::inline analysis

@@ -166,7 +166,7 @@ void write_turbines(JobResults& job, Step steps, const Convergence& whole, const
     RowPieces pieces(settings, whole.total);
     const std::vector<double> times = add_rows(job, pieces, series);
     const Estimator estimator = whole.estimator.for_pieces(pieces.fitted());
-    const std::string_view withheld = why_no_errors(settings);
+    const std::string_view withheld = why_no_errors(whole);
     time.write({{0, std::ssize(times)}}, times.data());
 
     for (std::size_t kind = 0; kind < series.size(); ++kind) {

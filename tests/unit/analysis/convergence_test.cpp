@@ -155,9 +155,9 @@ TEST(Convergence, ATransientIsLeftOutUnlessTheCaseGivesAStart) {
 
 TEST(Convergence, ASeriesOutlivesTheCourseThatItCameFrom) {
   const std::vector<WindowTotals> totals{{.vv = 2}, {.vv = 10}};
-  Course course(channel(), {3, 1}, totals);
+  Course course(channel(), true, {3, 1}, totals);
   const Series kept = course.vv;
-  const Course other(channel(), {1, 3}, totals);
+  const Course other(channel(), true, {1, 3}, totals);
   course = other;
   EXPECT_EQ(kept.mean({0, 2}), 2);
 }

@@ -13,7 +13,8 @@ MemorySave in_format_2(MemorySave save) {
   record.erase("shortfalls");
   record["windows"].erase("has_levels");
   for (Json& window : record["windows"]["all"])
-    for (const char* name : {"pulse", "pulse_weight", "levels"}) window.erase(name);
+    for (const char* name : {"pulse", "pulse_weight", "levels", "harmonics", "harmonics_weight"})
+      window.erase(name);
   save.observers = encode(record);
   return save;
 }

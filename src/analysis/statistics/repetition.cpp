@@ -1,0 +1,71 @@
+#include "analysis/statistics/repetition.hpp"
+
+#include <cmath>
+
+namespace millrace::inline analysis {
+namespace {
+
+constexpr Index kTermsOfTrend = 3, kLeastFreedom = 5;
+// Turbulence leaves 4% of its vv in a small box of 6 by 3.
+constexpr double kMostUnrepeated = 1e-3;
+
+// The rms of what is left once the harmonics and a slow trend are fitted, over the mean. It is 1 if
+// the windows cannot tell.
+double unrepeated_share(std::span<const Window> windows, std::span<const double> means) {
+  constexpr double kRounding = 1e-20;
+  const Index orders =
+      std::min(kHarmonics, (std::ssize(windows) - kTermsOfTrend - kLeastFreedom) / 2);
+  const auto lacks_harmonics = [](const Window& own) { return own.harmonics_weight != own.weight; };
+  if (orders < 1 || std::ranges::any_of(windows, lacks_harmonics)) return 1;
+
+  using Values = std::vector<double>;
+  const auto inner = [&](const Values& a, const Values& b) {
+    double sum = 0, weight = 0;
+    for (std::size_t n = 0; n < a.size(); ++n) {
+      sum += windows[n].weight * a[n] * b[n];
+      weight += windows[n].weight;
+    }
+    return sum / weight;
+  };
+  std::vector<Values> terms;  // they are orthogonal
+  const auto rest_of = [&](Values values) {
+    for (const Values& term : terms) {
+      const double share = inner(values, term) / inner(term, term);
+      for (std::size_t n = 0; n < values.size(); ++n) values[n] -= share * term[n];
+    }
+    return values;
+  };
+  const auto add_term = [&](const auto& value_in) {
+    Values term(windows.size());
+    std::ranges::transform(windows, term.begin(), value_in);
+    term = rest_of(std::move(term));
+    if (inner(term, term) > kRounding) terms.push_back(std::move(term));
+  };
+  const auto age = [&](const Window& own) {
+    const double end = windows.back().last_time;
+    return (end - middle_time(own)) / (end - windows.front().first_time);
+  };
+  add_term([](const Window&) { return 1.0; });
+  add_term(age);
+  add_term([&](const Window& own) { return age(own) * age(own); });
+  for (Index order = 0; order < orders; ++order)
+    for (const std::size_t part : {0, 1})
+      add_term([&](const Window& own) { return own.harmonics.at(order).at(part) / own.weight; });
+
+  const Values all(means.begin(), means.end()), rest = rest_of(all);
+  const double freedom = 1 - static_cast<double>(terms.size()) / static_cast<double>(all.size());
+  return std::sqrt(inner(rest, rest) / freedom) / inner(all, terms.front());
+}
+
+}  // namespace
+
+// More windows allow more harmonics, but may hold the tail of a transient.
+bool repeats_with_cycle(std::span<const Window> windows, std::span<const double> means) {
+  return std::ranges::any_of(std::array{kHarmonics, kHarmonics / 2}, [&](Index orders) {
+    const auto count =
+        std::min<Index>(std::ssize(windows), 2 * orders + kTermsOfTrend + kLeastFreedom);
+    return unrepeated_share(windows.last(count), means.last(count)) < kMostUnrepeated;
+  });
+}
+
+}  // namespace millrace::inline analysis

@@ -1,0 +1,11 @@
+// Tells a laminar flow that repeats with the case's cycle from a turbulent one.
+#pragma once
+
+#include "analysis/statistics/windows.hpp"
+
+namespace millrace::inline analysis {
+
+// Whether a positive number with those means in the windows has come to do so.
+bool repeats_with_cycle(std::span<const Window> windows, std::span<const double> means);
+
+}  // namespace millrace::inline analysis
