@@ -293,6 +293,55 @@ TEST_F(KeptCopies, NoGenerationRemovesJoinedRecordsThatAreJustReplacingTheirPart
   EXPECT_GE(joined.size(), 10);
 }
 
+TEST_F(KeptCopies, ACopyOfTheClusterBeginsAPlaceOfItsOwn) {
+  start();
+  await_copy_of(200);
+  pause();
+  world_.run_for(10);
+  const auto before = target_.generations;
+  const std::string original = record().place;
+  world_.records = leader::Records::copied;
+  world_.replace_leader(1);
+  world_.run_for(20);
+  EXPECT_NE(status()["kept"]["place"], original);
+  EXPECT_THAT(generations(), testing::ElementsAre(saved()));
+  world_.ask("resume", job_);
+  world_.run_for(200);
+  for (const auto& [name, datasets] : before) EXPECT_TRUE(target_.generations.contains(name));
+}
+
+TEST_F(KeptCopies, RecordsThatMayBeOldHaveEachPlaceLookedAt) {
+  start(small_case(1, 40));
+  await_copy_of(40);
+  const Index before = target_.copies;
+  world_.records = leader::Records::maybe_old;
+  world_.replace_leader(1);
+  world_.run_for(200);
+  EXPECT_EQ(target_.copies, before + 1);
+}
+
+TEST_F(KeptCopies, AGenerationThatCannotBeReadGivesWayToTheOneBefore) {
+  start(with_output(300));
+  await_copy_of(300);
+  const auto before = results();
+  target_.unreadable = {record().generations.back().save};
+  target_.denies_until = world_.now + 200;  // so that both have failed
+  replace_all_disks();
+  world_.run_for(300);
+  expect_whole();
+  EXPECT_EQ(results(), before);
+}
+
+TEST_F(KeptCopies, AnAbsentTargetGivesWayToAFallback) {
+  start();
+  stop_others();
+  await_copy_of(200);
+  target_.denies_until = kForEver;
+  lose_own_disk();
+  start_others();
+  await_a_new_save(300);
+}
+
 TEST_F(KeptCopies, AFormerTargetIsReadWithItsOwnKeys) {
   name_target({"s3://old", {1}});
   start(small_case(1, 40));

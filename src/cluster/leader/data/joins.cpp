@@ -112,6 +112,9 @@ void begin_join(Cluster& cluster, Job& job) {
   const Step saved = job.durable->progress.saved();
   if (job.joins_as_of == saved || is_adopting_a_join(cluster, job)) return;
   job.joins_as_of = saved;
+  // A join across the gap would overlap the lost records, which a backup or the kept copy may have.
+  if (std::ranges::count(lost_manifests(cluster, job), DatasetKind::records, &DatasetId::kind) > 0)
+    return;
   const Parts parts = choose_parts(cluster, job);
   if (parts.empty()) return;
   Join join{{.began = cluster.steady_date()}, JoinPlan(parts)};

@@ -27,15 +27,21 @@ bool is_all_readable(const Cluster& cluster, const Job& job) {
   return true;
 }
 
+bool is_worth_fetching(const Cluster& cluster, const Job& job, const DatasetId& id,
+                       Index most_failures) {
+  const std::optional<Index> failures = failed_fetches(cluster, job, id);
+  return failures && *failures <= most_failures;
+}
+
 // A save that has been fetched goes by its upload's id.
-std::vector<SavePoint> kept_saves(const Cluster& cluster, const Job& job) {
+std::vector<SavePoint> kept_saves(const Cluster& cluster, const Job& job, Index most_failures) {
   std::vector<SavePoint> points;
   if (const auto& fetched = job.keeping.fetched)
     if (const SavePoint point{fetched->upload, {.step = fetched->save.step}};
         can_be_read(cluster, job, point))
       points.push_back(point);
   for (const Generation* each : generations_in_reach(cluster, job))
-    if (generation_with(cluster, job, each->save) != nullptr)
+    if (is_worth_fetching(cluster, job, each->save, most_failures))
       points.push_back({each->save, {.step = each->save.step}});
   return points;
 }
@@ -55,8 +61,10 @@ std::string absent_source(const Cluster& cluster, const Job& job, Step step) {
 class Planner {
  public:
   Planner(const Cluster& cluster, const Job& job, std::span<const Dataset* const> lost,
-          const std::optional<SavePoint>& checkpoint)
-      : cluster_(cluster), job_(job), lost_(lost), checkpoint_(checkpoint) {
+          const std::optional<SavePoint>& checkpoint, Index most_failures)
+      : cluster_(cluster), job_(job), checkpoint_(checkpoint), most_failures_(most_failures) {
+    for (const Dataset* each : lost)
+      (is_worth_fetching(cluster, job, each->id(), most_failures) ? kept_ : lost_).push_back(each);
     for (const auto& [name, worker] : cluster.workers) {
       if (!worker.is_healthy()) continue;
       ++healthy_;
@@ -71,6 +79,7 @@ class Planner {
     }
     if (misses_ < std::ssize(lost_))
       if (std::optional<Plan> plan = plan_for(*lost_.back())) return std::move(*plan);
+    if (!kept_.empty()) return Plan{.source = {kept_.back()->id()}, .awaits_fetch = true};
     return obstacle_;
   }
 
@@ -89,7 +98,7 @@ class Planner {
   }
 
   std::optional<SavePoint> source_by(Step step) const {
-    const std::optional<SavePoint> source = latest_source(cluster_, job_, step + 1);
+    const std::optional<SavePoint> source = latest_source(cluster_, job_, step + 1, most_failures_);
     const bool is_nearer =
         checkpoint_ && checkpoint_->row.step <= step &&
         (!source || checkpoint_->row.step > source->row.step ||
@@ -171,8 +180,10 @@ class Planner {
 
   const Cluster& cluster_;
   const Job& job_;
-  std::span<const Dataset* const> lost_;
+  std::vector<const Dataset*> kept_;  // lost, and to be fetched
+  std::vector<const Dataset*> lost_;  // the others
   const std::optional<SavePoint>& checkpoint_;
+  Index most_failures_;
   Index healthy_ = 0;
   std::map<Arithmetic, Index> able_;  // the healthy workers that can take a rebuild
   Index misses_ = 0;
@@ -212,7 +223,8 @@ std::optional<std::vector<const Dataset*>> lost_datasets_of(const Cluster& clust
   return lost;
 }
 
-std::optional<SavePoint> latest_source(const Cluster& cluster, const Job& job, Step step) {
+std::optional<SavePoint> latest_source(const Cluster& cluster, const Job& job, Step step,
+                                       Index most_failures) {
   std::vector<SavePoint> points = job.progress().fallbacks;
   for (const Dataset* output : output_of(cluster, job))
     if (const DatasetId& id = output->id();
@@ -221,7 +233,7 @@ std::optional<SavePoint> latest_source(const Cluster& cluster, const Job& job, S
   std::erase_if(points, [&](const SavePoint& point) {
     return point.row.step >= step || !can_be_read(cluster, job, point);
   });
-  for (const SavePoint& point : kept_saves(cluster, job))
+  for (const SavePoint& point : kept_saves(cluster, job, most_failures))
     if (point.row.step < step) points.push_back(point);
   if (points.empty()) return std::nullopt;
   return *std::ranges::max_element(points, {}, [](const SavePoint& each) { return each.row.step; });
@@ -230,12 +242,16 @@ std::optional<SavePoint> latest_source(const Cluster& cluster, const Job& job, S
 std::variant<Plan, std::string> plan_rebuild(const Cluster& cluster, const Job& job,
                                              std::span<const Dataset* const> lost,
                                              const std::optional<SavePoint>& checkpoint) {
-  std::vector<const Dataset*> kept, others;
-  for (const Dataset* each : lost)
-    (generation_with(cluster, job, each->id()) != nullptr ? kept : others).push_back(each);
-  auto plan = Planner(cluster, job, others, checkpoint).plan();
-  if (kept.empty() || std::holds_alternative<Plan>(plan)) return plan;
-  return Plan{.source = {kept.back()->id()}, .awaits_fetch = true};
+  // What could not be fetched gives way to any source that has failed less often.
+  std::set<Index> counts{0};
+  for (const Generation* each : generations_in_reach(cluster, job))
+    counts.insert(failed_fetches(cluster, job, each->save).value_or(0));
+  if (!job.keeping.failed_fetches.empty())
+    for (const Index count : counts)
+      if (auto plan = Planner(cluster, job, lost, checkpoint, count).plan();
+          std::holds_alternative<Plan>(plan))
+        return plan;
+  return Planner(cluster, job, lost, checkpoint, kAnyFailures).plan();
 }
 
 }  // namespace millrace::leader

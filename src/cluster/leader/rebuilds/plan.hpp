@@ -10,9 +10,13 @@ namespace millrace::leader {
 // Nothing while that is not known of them all.
 std::optional<std::vector<const Dataset*>> lost_datasets_of(const Cluster& cluster, const Job& job);
 
+inline constexpr Index kAnyFailures = std::numeric_limits<Index>::max();
+
 // The latest of the job's saves before `step`, or its start, that can be read and is not older than
-// its earliest source. It may be one that only the kept copy has.
-std::optional<SavePoint> latest_source(const Cluster& cluster, const Job& job, Step step);
+// its earliest source. It may be one that only the kept copy has, unless its fetches have failed
+// more often than that.
+std::optional<SavePoint> latest_source(const Cluster& cluster, const Job& job, Step step,
+                                       Index most_failures = kAnyFailures);
 
 struct Plan {
   SavePoint source;

@@ -222,6 +222,9 @@ void tend(Cluster& cluster, Job& job, Job* rebuild) {
   const std::string* const obstacle = std::get_if<std::string>(&plan);
   const bool awaits_fetch = obstacle == nullptr && std::get<Plan>(plan).awaits_fetch;
   job.keeping.wanted = to_fetch(cluster, job, *lost, std::get_if<Plan>(&plan));
+  if (rebuild != nullptr && rebuild->life().has_workers())
+    for (const DatasetId& id : rebuild->spec().rebuild->datasets)
+      std::erase(job.keeping.wanted, id);
   if (rebuild == nullptr) {
     if (obstacle == nullptr && !awaits_fetch &&
         has_waited_enough(cluster, job, *lost, std::get<Plan>(plan)))
@@ -291,7 +294,10 @@ bool take_next_task(Cluster& cluster, Job& rebuild) {
     block(cluster, rebuild, *obstacle);
     return false;
   }
-  if (std::get<Plan>(plan).awaits_fetch) {
+  // A fetch and a rebuild of one dataset would write the same files.
+  if (std::get<Plan>(plan).awaits_fetch ||
+      std::ranges::any_of(std::get<Plan>(plan).task.datasets,
+                          [&](const DatasetId& id) { return cluster.fetching.contains(id); })) {
     block(cluster, rebuild, "it waits for the kept copy to be fetched");
     return false;
   }
