@@ -11,6 +11,7 @@
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/dispatch/dispatcher.hpp"
 #include "cluster/leader/jobs/announcements.hpp"
+#include "cluster/leader/kept/copying.hpp"
 #include "cluster/leader/kept/errands.hpp"
 #include "cluster/leader/machines/breakdown.hpp"
 #include "cluster/leader/machines/claims.hpp"
@@ -219,6 +220,7 @@ Leader::Leader(Index term, const StoredState& stored, const MachineFigures& mach
   state_->called_at = now;
   load(cluster, stored);
   state_->timeline.load(stored, records);
+  doubt_places(cluster, records);
   state_->repairer.on_tick();
 }
 

@@ -251,6 +251,19 @@ TEST_F(KeptCopies, RecordsStayFewWhileTheTargetIsDownAndAreAllKeptOnceItIsBack) 
   expect_whole();
 }
 
+TEST_F(KeptCopies, NoJoinSpansRecordsWhoseManifestIsLost) {
+  start_saving_often();
+  const DatasetId lost = *std::ranges::find_if(world_.store.kept, [](const DatasetId& id) {
+    return id.kind == DatasetKind::records && id.step == Step(14);
+  });
+  world_.store.state.files.erase(leader::dataset_key(lost));
+  world_.store.state.lost.insert(leader::dataset_key(lost));
+  world_.replace_leader(0);
+  world_.run_for(200);
+  for (const DatasetId& id : world_.store.kept)
+    EXPECT_FALSE(term_that_joins(id) && id.step > lost.step);
+}
+
 TEST_F(KeptCopies, RecordsThatTheTargetHasStayAsItHasThemHoweverLongItIsDown) {
   start_saving_often();
   await_copy_of(100);
