@@ -36,6 +36,9 @@ error, and the share within two errors of the mean of all spans, over every heig
 | | | `w_mean` | 1.58, 79% | 0.74, 97% |
 | | | `vv` | 1.63, 76% | 1.08, 87% |
 
+Forty seeds of the first case ran with `until_converged = 0.007` and no `start_time`, and ended after 19 to 201 turnovers. Two errors
+covered `re_tau` in 98%, `u_mean` and `uu` in 97%, `vv` in 98%, `w_mean` in 99%, the scalar's mean in 93% and its variance in 88%.
+
 ## Wrong guesses
 
 - I expected the bulk's inertial oscillation to explain the Ekman layer's friction. By the linear model it can only shrink that error.
@@ -45,5 +48,5 @@ error, and the share within two errors of the mean of all spans, over every heig
 
 ## Not done
 
-Whole `until_converged` runs, weak shear, canopies, stable layers and sliding walls were not checked against seeds. A map of linear drag
+Weak shear, canopies, stable layers and sliding walls were not checked against seeds. A map of linear drag
 is taken to grow as the square of the speed, which can leave the floor up to half too low where it takes most of the drive.

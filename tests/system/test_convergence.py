@@ -7,9 +7,11 @@ import h5py
 import numpy as np
 import pytest
 
-from cluster import figures_in, millrace, read_rows, read_summary, write_case
+from cluster import BINARY, figures_in, millrace, read_rows, read_summary, write_case
 
 GRID = {"size": [4.0, 2.0, 1.6], "cells": [20, 32, 28], "stretch": 1.8}
+PEAK_OF_CHILD = ("import resource, subprocess, sys; subprocess.run(sys.argv[1:]); "
+                 "print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)")  # in kB
 
 
 def run(folder, name, **tables):
@@ -186,6 +188,7 @@ def test_the_report_has_the_indicator_and_a_spectrogram_that_peaks_at_the_streak
     "y y_plus u_mean vv\n#DIV/0! 1 NA 0.01\n0.6 100 17 0.64\n",
     'Table 2\rsource,y_plus,u_mean,vv\r"DNS, ""fine""",1,1,0.01\rhot wire,100,17,0.64\r',
     "note\ty_plus\tu_mean\tvv\tnote\nhot wire\t1\t\t0.01\ta, b\n\t100\t17\t0.64\t\n",
+    '"y_plus" "u_mean" "vv"\n"1" 1 1 0.01\n"2" 100 17 0.64\n',
     "y_plus;u_mean;vv\n1;1;0.01\n100;17;0.64\n"])
 def test_a_comparison_overlays_jobs_and_reference_data(short, converged, tmp_path, text):
     (tmp_path / "a, b.dat").write_bytes(text.encode())
@@ -210,6 +213,14 @@ def test_a_table_that_cannot_be_read_is_refused_with_the_cause(tmp_path, content
     (tmp_path / "data.csv").write_bytes(content)
     done = millrace("compare", tmp_path / "data.csv", "--out", tmp_path / "all.html", status=2)
     assert complaint in done.stderr
+
+
+def test_a_table_of_nothing_but_headings_is_refused_in_little_memory(tmp_path):
+    (tmp_path / "data.csv").write_text("y+\n" * 5_000_000)
+    done = subprocess.run(["/usr/bin/python3", "-c", PEAK_OF_CHILD, BINARY, "compare",
+                           tmp_path / "data.csv", "--out", tmp_path / "all.html"],
+                          capture_output=True, text=True)
+    assert "no rows of numbers" in done.stderr and int(done.stdout) < 700_000
 
 
 @pytest.mark.skipif(not shutil.which("chromium"), reason="needs Chromium")

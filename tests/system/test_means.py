@@ -107,6 +107,17 @@ def test_turbulence_that_has_died_over_ground_has_not_converged(tmp_path, pulse)
     assert "the turbulence has died away" in run.said["verdict"]
 
 
+@pytest.mark.parametrize("pulse", [{}, pytest.param(
+    {"pulsation": {"amplitude": 0.1, "period": 7.3}},
+    marks=pytest.mark.xfail(strict=True, reason="the harmonics of only one period are kept"))])
+def test_a_wake_that_only_follows_its_forcing_is_laminar(tmp_path, pulse):
+    wave = {"amplitude": 0.3, "period": 5.0, "wavenumber": 0.0 if pulse else 2 * np.pi / 3}
+    run = Run(tmp_path, **FARM | {"walls": OPEN | {"oscillation": wave}}, initial=LAMINAR,
+              flow={"re_bulk": 50} | pulse, time={"end_time": 110.0},
+              statistics={"start_time": 30.0, "every_steps": 3})
+    assert run.said["verdict"].startswith("Converged to a laminar flow.")
+
+
 def test_a_steady_plume_between_sealed_walls_has_no_variance(tmp_path):
     source = np.zeros((16, 1, 16))
     source[6:10, :, 2:4] = 1

@@ -257,7 +257,7 @@ class Judge {
     if (!sheared_ || !has_obstacles(settings_) ||
         convection_in(settings_, sampled_.back().first_time, sampled_.back().last_time) > 0)
       return false;
-    if (period_of_cycle(settings_) && found_.turnovers >= kFewestTurnovers &&
+    if (found_.turnovers >= kFewestTurnovers &&
         repeats_with_cycle(pulse_.pieces(), std::span(course_.vv.values).subspan(kept_.begin)))
       return true;
     const Range later = turnover_before(places_.back() + 1), earlier = turnover_before(later.begin);

@@ -45,8 +45,8 @@ Index scattered_place(Index run, Index length) {
   return static_cast<Index>(part * static_cast<double>(length));
 }
 
-InPlane pulse_at(const Pulsation& pulsation, double time, double size) {
-  const double angle = 2 * std::numbers::pi / pulsation.period * time;
+InPlane phase_at(double period, double time, double size) {
+  const double angle = 2 * std::numbers::pi / period * time;
   return {size * portable::cos(angle), size * portable::sin(angle)};
 }
 
@@ -61,14 +61,19 @@ Window Window::of_sample(const Case& settings, double time, double weight) {
   if (period_of_cycle(settings)) {
     const Phasor phase = phase_of_cycle(settings, time);
     sample.phase = {weight * phase.real(), weight * phase.imag()};
-    sample.phase_weight = sample.harmonics_weight = weight;
+    sample.phase_weight = weight;
+  }
+  if (const auto& wave = settings.walls.oscillation; wave || period_of_cycle(settings)) {
+    const auto [cosine, sine] =
+        phase_at(period_of_cycle(settings).value_or(wave ? wave->period : 1), time, 1);
+    sample.harmonics_weight = weight;
     for (Phasor harmonic = weight; InPlane & sum : sample.harmonics) {
-      harmonic *= phase;
+      harmonic *= Phasor(cosine, sine);
       sum = {harmonic.real(), harmonic.imag()};
     }
   }
   if (const auto& pulsation = drives_of(settings).pulsation) {
-    sample.pulse = pulse_at(*pulsation, time, weight);
+    sample.pulse = phase_at(pulsation->period, time, weight);
     sample.pulse_weight = weight;
   }
   return sample;
@@ -108,7 +113,8 @@ InPlane Window::mean_pulse(const Case& settings) const {
   const auto count = static_cast<double>(samples);
   const double reach = std::numbers::pi / pulsation.period * (last_time - first_time) * count /
                        std::max(count - 1, 1.0);
-  return pulse_at(pulsation, middle_time(*this), reach > 0 ? portable::sin(reach) / reach : 1);
+  return phase_at(pulsation.period, middle_time(*this),
+                  reach > 0 ? portable::sin(reach) / reach : 1);
 }
 
 std::array<InPlane, 2> Window::mean_wall_shifts() const {

@@ -44,7 +44,7 @@ struct Window {
   double pulse_weight = 0;
   // The weighted sums of each scalar's *level*, if Windows::has_levels.
   ScalarLevels levels{};
-  // As `phase` and its weight, for the cycle's harmonics from the first on.
+  // As `phase` and its weight, for the harmonics of the cycle, or else of a wave on the walls.
   Turns::Lean harmonics{};
   double harmonics_weight = 0;
 

@@ -13,6 +13,8 @@ namespace millrace::inline files {
 namespace {
 
 constexpr std::uintmax_t kLargestTable = 64 << 20;
+// A row is tried against only the latest few headings, and a longer line than this is none.
+constexpr std::size_t kMostHeadings = 256, kLongestHeading = 64 << 10;
 
 // What spreadsheets, R and people write for a missing value.
 constexpr std::array<std::string_view, 13> kGaps{"",       "#N/A",  "#DIV/0!", "#VALUE!", "#REF!",
@@ -110,6 +112,10 @@ struct Heading {
     if (Fields fields = fields_of(row, separators); fields.size() == names.size()) return fields;
     for (const std::string_view other : kSeparators)
       if (Fields fields = fields_of(row, other); fields.size() == names.size()) return fields;
+    // R puts each row's name first, in quotes, and gives that column no heading.
+    if (const Fields fields = fields_of(row, separators);
+        row.starts_with('"') && fields.size() == names.size() + 1)
+      return Fields(fields.begin() + 1, fields.end());
     return std::nullopt;
   }
 };
@@ -121,6 +127,7 @@ bool is_y_plus(std::string_view word) {
 
 // Each way of splitting `line` by which it names y_plus.
 void add_headings(std::string_view line, std::vector<Heading>& headings) {
+  if (line.size() > kLongestHeading) return;
   if (is_comment(line)) line = trimmed(line, "#% \t");
   for (auto separators = kSeparators.rbegin(); separators != kSeparators.rend(); ++separators)
     if (Fields names = fields_of(line, *separators); std::ranges::any_of(names, is_y_plus))
@@ -273,6 +280,8 @@ WallProfiles read_wall_profiles(const Path& path) {
   for (Index number = 1; !text.empty(); ++number) {
     const std::string_view line = take_line(text);
     if (trimmed(line, ",; \t\"").empty()) continue;
+    if (headings.size() > kMostHeadings)
+      headings.erase(headings.begin(), headings.end() - kMostHeadings / 2);
     const std::size_t known = headings.size();
     if (!heading || line.find_first_of("yY") != std::string_view::npos)
       add_headings(line, headings);

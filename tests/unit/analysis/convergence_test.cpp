@@ -2,6 +2,7 @@
 #include "analysis/statistics/convergence.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -302,7 +303,8 @@ TEST(Convergence, UnderAFixedGradientTheBulkVelocityIsTestedAndItsErrorCoversThe
   EXPECT_GT(refused, 0);
 }
 
-TEST(Convergence, AnEkmanLayersBatchesOutlastTheMemoryOfItsFriction) {
+// How often two errors cover a friction that remembers for that many turnovers.
+double cover_in_ekman_layer(double memory) {
   constexpr unsigned kSeeds = 200;
   Case settings = channel();
   settings.flow.bulk_velocity.reset();
@@ -311,12 +313,20 @@ TEST(Convergence, AnEkmanLayersBatchesOutlastTheMemoryOfItsFriction) {
   settings.statistics.start_time = 0;
   double covered = 0;
   for (unsigned seed = 0; seed < kSeeds; ++seed) {
-    Noise noise(seed, 5);
+    Noise noise(seed, memory);
     const Convergence found = verdict_on(settings, 80, [&](double) { return noise(); });
     const double missed = found.friction_velocity / kFriction - 1;
     covered += std::abs(missed) < 2 * found.friction_error.value() ? 1 : 0;
   }
-  EXPECT_GT(covered / kSeeds, 0.89);
+  return covered / kSeeds;
+}
+
+TEST(Convergence, AnEkmanLayersBatchesOutlastTheMemoryOfItsFriction) {
+  EXPECT_GT(cover_in_ekman_layer(5), 0.89);
+}
+
+TEST(Convergence, KnownIssueErrorsCoverAMemoryThatOutlastsTheLongestBatch) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cover_in_ekman_layer(20), 0.93), "cover_in_ekman_layer");
 }
 
 TEST(Convergence, TheTimeStillNeededIsAboutRight) {
