@@ -16,3 +16,12 @@ Those that were reproduced and fixed have their files in [../bugs](../bugs).
 ## Read, and not reproduced or fixed
 
 - The address sanitizer once saw a few kilobytes leak when a `Network` was destroyed while it was still looking up a name.
+
+## Two reports on `extend`
+
+Models that tested the core and the clients reported these against the manual's words. Both behaviours are meant, and the manual now says so.
+
+| Report | Why it stays |
+| --- | --- |
+| `extend` keeps `until_converged` in a job that has not converged | That user is raising the limit on the wait for convergence. The manual's sentence was about a job that has converged |
+| `extend` accepts an earlier end, if the job has not passed it | That is how users and the tests end a job early with all its results. Nothing is lost, and another `extend` undoes it |

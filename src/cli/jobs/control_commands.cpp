@@ -125,7 +125,7 @@ Command resume(const Options& options) {
 }
 
 Command extend(const Options& options) {
-  return client_command("extend", "Give a job a later end, even after it has finished",
+  return client_command("extend", "Give a job another end, even after it has finished",
                         {job_option(options->target),
                          {"--end-time", &options->end_time, "The new end, in simulated time"},
                          {"--steps", &options->steps, "The new end, as a total of steps"}},

@@ -19,6 +19,8 @@ constexpr Index kBlocksToChooseFrom = 9973;  // a prime, so that no round interv
 const std::string kMarkKey = "mark";
 const std::string kPastKey = "past";
 
+Index microseconds(double date) { return static_cast<Index>(1e6 * date); }
+
 }  // namespace
 
 void Timeline::load(const StoredState& stored, Records records) {
@@ -28,6 +30,7 @@ void Timeline::load(const StoredState& stored, Records records) {
   past_.push_back(written_);
   durable_ = written_;
   cluster_.era = latest_era_ = written_.era;
+  given_up_to_ = written_.given_up_to;
   is_damaged_ = !stored.is_complete;
   for (const std::string& key : {kMarkKey, kPastKey, std::string(kLedgerKey),
                                  std::string(kRosterKey), std::string(kRosterChangesKey)})
@@ -47,7 +50,12 @@ void Timeline::load(const StoredState& stored, Records records) {
 
 void Timeline::stamp(Batch& batch) {
   if (written_ == past_.back()) batch.records[kPastKey] = pack(past_);
-  written_ = {cluster_.era, written_.commit + 1, cluster_.author, cluster_.ledger.next_job};
+  written_ = {cluster_.era,
+              written_.commit + 1,
+              cluster_.author,
+              cluster_.ledger.next_job,
+              microseconds(cluster_.date),
+              given_up_to_};
   batch.records[kMarkKey] = pack(written_);
 }
 
@@ -71,7 +79,8 @@ Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
 Timeline::Standing Timeline::take_testimony(const Heartbeat& heartbeat) {
   if (!heartbeat.testimony) return Standing::current;
   const Mark& mark = heartbeat.testimony->mark;
-  if (mark.era < cluster_.era) {
+  // The records that were given up may have gone on elsewhere, as when a restore was only a drill.
+  if (mark.era < cluster_.era && mark.date <= given_up_to_) {
     expect_back(cluster_, heartbeat.info);
     return Standing::abandoned;
   }
@@ -86,6 +95,7 @@ Timeline::Standing Timeline::take_testimony(const Heartbeat& heartbeat) {
   if (heartbeat.term > 0) has_running_refuter_ = true;
   latest_era_ = std::max(latest_era_, mark.era);
   latest_job_ = std::max(latest_job_, mark.next_job);
+  latest_date_ = std::max(latest_date_, mark.date);
   const auto note = [&](const auto& id) {
     latest_attempts_[id.job] = std::max(latest_attempts_[id.job], id.attempt);
   };
@@ -150,6 +160,7 @@ bool Timeline::accept_loss() {
   if (!is_behind()) return was_waiting;
   cluster_.notes.emplace_back("the administrator has accepted the loss of the newer records");
   cluster_.era = ++latest_era_;
+  given_up_to_ = std::max({given_up_to_, latest_date_, microseconds(cluster_.date)});
   ahead_.clear();
   has_running_refuter_ = false;
   if (std::exchange(is_damaged_, false)) cluster_.touch(Singleton::roster);

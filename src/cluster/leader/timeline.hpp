@@ -76,7 +76,9 @@ class Timeline {
   bool has_running_refuter_ = false;  // which would have called any earlier leader of these records
   mutable bool has_appealed_ = false;
   Index latest_job_ = 0;
-  Index skipped_to_ = 0;  // by this leader; once is enough while that id is unused
+  Index latest_date_ = 0;
+  Index given_up_to_ = 0;  // as in Mark
+  Index skipped_to_ = 0;   // by this leader; once is enough while that id is unused
   std::map<JobId, Attempt> latest_attempts_;
   ArchivedSince archived_;
 };

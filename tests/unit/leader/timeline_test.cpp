@@ -227,5 +227,28 @@ TEST_F(Timeline, OnlyTheAdministratorsWordGivesUpWhatIsNewer) {
   EXPECT_EQ(world.ask("accept-loss", "").body["accepted"], false);
 }
 
+TEST_F(Timeline, ALossThatWasAcceptedInADrillGivesUpNothingSavedAfterIt) {
+  cut_power();
+  const Store real = latest;
+  const auto start_on = [&](const Store& store) {
+    world.store = store;
+    world.seen.clear();
+    start_workers();
+    world.run_for(30);
+  };
+  start_on(backup);
+  for (auto& [name, machine] : world.machines.all) world.machines.stop(machine);
+  ASSERT_EQ(world.ask("accept-loss", "", {{"delete_saves", true}}).body["accepted"], true);
+  cut_power();
+  const Store drilled = latest;
+
+  start_on(real);
+  cut_power();
+  const auto before = disks();
+  start_on(drilled);
+  EXPECT_THAT(world.leader().complaint().value_or(""), HasSubstr("older than"));
+  EXPECT_EQ(disks(), before);
+}
+
 }  // namespace
 }  // namespace millrace::model
