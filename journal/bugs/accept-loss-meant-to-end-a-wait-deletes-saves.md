@@ -6,8 +6,8 @@
 
 **Cause.** One request had two meanings, and the leader chose by its state when the request arrived.
 
-**Fix.** The request says which it means, each piece of advice names its option, and an order that no longer fits is refused. Always requiring an option would be simpler, but would break the documented restore of a lone coordinator under running workers. So an order without one still deletes, but only where nobody can have been advised to end a wait: this leader has given no such advice, and a worker that was running all along refutes it. A flag in the leader alone would not outlast a change of leader.
+**Fix.** The request says which it means, each piece of advice names its option, and an order that no longer fits is refused. Always requiring an option would be simpler, but would break the documented restore of a lone coordinator under running workers. So an order without one still deletes, but only where it plainly means that: this leader has given no such advice, and either it has shown the administrator its complaint, or a worker that was running all along refutes it. The first condition alone would not outlast a change of leader.
 
 **Test.** `RollCall.AnOrderToEndAWaitDeletesNothingOnceAWorkerHasShownNewerRecords` and `test_an_order_to_end_a_wait_deletes_no_save`.
 
-**Cost.** A script that restores a whole stopped cluster must add `--delete-saves`.
+**Cost.** A script that restores a whole stopped cluster may have to add `--delete-saves`.

@@ -130,10 +130,10 @@ std::string Timeline::appeal() const {
   return roll_call_.appeal();
 }
 
-std::optional<std::string> Timeline::objection(std::optional<bool> deletes) const {
+std::optional<std::string> Timeline::objection(std::optional<bool> deletes, bool was_warned) const {
   // An order that does not say so means deletion only where there has been no wait for it to end.
-  const bool has_had_no_wait = has_running_refuter_ && !has_appealed_;
-  if (is_behind() && !deletes.value_or(has_had_no_wait))
+  const bool is_plain = !has_appealed_ && (was_warned || has_running_refuter_);
+  if (is_behind() && !deletes.value_or(is_plain))
     return "nothing was done, because going on would now delete saves: " + complaint();
   if (lacks_witnesses() && deletes.value_or(false))
     return "nothing was done, because no newer saves are known of: " + appeal();

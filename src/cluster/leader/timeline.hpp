@@ -48,8 +48,8 @@ class Timeline {
   std::string appeal() const;
 
   // Why `accept_loss` would not now do what the sender of an order meant, if so. The order may say
-  // whether it `deletes` saves.
-  std::optional<std::string> objection(std::optional<bool> deletes) const;
+  // whether it `deletes` saves. The administrator `was_warned` if shown this leader's complaint.
+  std::optional<std::string> objection(std::optional<bool> deletes, bool was_warned) const;
   // On the administrator's word: goes on from these records, and gives up whatever is newer.
   // Returns false if nothing was amiss.
   bool accept_loss();
