@@ -47,8 +47,8 @@ The message is HDF5's, "normalization method not implemented yet". The manual ex
 replaces it. If a later HDF5 learns that conversion, the fill is the largest double, and
 `test_a_part_that_cannot_be_opened_as_it_is_read_gives_an_error` fails.
 
-A part that is missing, empty, cut short or of another step gives an error. One that was overwritten by another part of the same
-field and shape gives that part's values, since the links name the field and not the part. `millrace check` finds it. Naming the
-part too would make every part of 0.3.0 need exporting again.
+A part that is missing, empty, cut short or of another step gives an error. So does one that was overwritten by another part of the
+same field, since the links name the part too. Up to 0.4.0 they did not, and it gave that other part's values. A field whose index
+such a release wrote keeps the old links, so that a missing part still fits. Only `millrace check` finds the fault there.
 
 An index that 0.3.0 wrote is as it was, until any one part is exported again. The Python package refuses NaN from it.

@@ -36,3 +36,8 @@ Restored records drop a dataset only with a receipt, and only once it cannot be 
 The stored `deleters`, `moved_in_era` and `witnesses` of each dataset went, with the rules by which a worker's word lapsed. Whether a
 holder lacks a copy is now read from the [table of copies](table-of-copies.md). So a holder's lost disk no longer keeps an archived
 snapshot listed, which was a known issue.
+
+## What stays open
+
+Output with no receipt stays listed after a restore (`ArchivedSince.KnownIssue`). The leader then sees exactly what it sees in
+`ArchivedSince.IsNotWhatHasMovedToWorkersThatAreOff`, where dropping it loses data. So no rule of the leader's can serve both.

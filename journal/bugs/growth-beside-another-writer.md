@@ -18,7 +18,15 @@ a file at the end that it knows of, whenever a writer closes. Locks are often of
 file open, locks or none (seen in 1.10.8 and 2.2.0), and a marked file is written anew. Before a commit, every old byte that was read
 must be unchanged, and one new byte that is not zero must still be there. A short variable is refused.
 
-A writer without a lock that opens the file between that last check and the superblock's change is still not seen. Nor is one on
-another machine whose changes the file system has not yet passed on.
+That left two writers unseen: one that opens the file between the last check and the superblock's change, and one on another
+machine. No further check of the bytes could close the first gap, so the kernel is asked. It grants a lease for reading only if
+nobody has the file open for writing, and inotify counts those that have closed it since the commit began. If there was any other,
+the file is written anew at once, and the old one is kept. A lease for writing would have kept others out, but it is refused beside
+any reader, and ends after 45 s.
+
+No kernel knows of another machine's writer, which cuts the file back whenever it closes. So a series now grows in place only on a
+local file system, and only if it is the user's own.
+
+**Cost.** On NFS, Lustre and the like, each addition copies the series, and needs room for that.
 
 **Test.** `test_growing_planes.py`.

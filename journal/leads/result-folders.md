@@ -16,13 +16,14 @@
 | After a rollback, abandoned records stay in a folder if an archive has freed the true ones | Reproduced and fixed: [lost-flow-stays-if-an-archive-took-the-true-records](../bugs/lost-flow-stays-if-an-archive-took-the-true-records.md) |
 | Saves stay in `$TMPDIR` after `scancel`, or once Slurm has dropped a node | Seen under Slurm 22.05, and not changed. They only take room, on disks that a site clears after a job |
 | `inflow` uses a plane that was dropped early, if no other across x goes on | Seen once. No wrong number: it prints the span that it wrote |
-| A `watch` or `archive` that waits on a run whose folder is then renamed stays on the old ports | Seen once, and not changed. It was given the old path, and says that it waits |
-| An empty `place.json` stops `run` with "is damaged" | Seen, and not changed. The file is written whole or not at all, and removing it mends that |
+| A `watch` or `archive` that waits on a run whose folder is then renamed stays on the old ports | [Fixed](../bugs/small-faults-of-a-runs-folder.md) |
+| An empty `place.json` stops `run` with "is damaged" | [Fixed](../bugs/small-faults-of-a-runs-folder.md) |
 | `moments/vp` differed from a value made at the faces by up to 0.28 of the rms product on coarse grids, and one flow's `flux_z` by 4% | The numbers are right, and the manual's definitions were not exact: [covariances-were-not-defined](../bugs/covariances-were-not-defined.md) |
 | In convection, the error bars of `uu` covered only 15% of 56 seeds | Reproduced, with 12%, and 51 of the 56 were called converged. No wrong number: the rolls choose x or z, and [for its own direction](../../docs/accuracy/validation-error-bars.md#convection) a run's bars cover 95%. At Ra 10,000 each of 16 seeds ends in steady rolls with `uu` of 0 or 0.0438, so no estimate from one run could cover their mean. Watching `uu` - `ww` for drift would only refuse the 13 runs whose rolls turned, which are the nearest to that mean. A run 60 times as long has 0.026 and 0.033 for `uu` and `ww`, each to 0.003. Such errors are now [withheld](../withheld-statistics.md#convections-rolls) |
 | A leader that crashes as an unpacking ends could leave the save listed as a snapshot too | Reproduced and fixed: [unpacked-save-is-listed-as-a-snapshot](../bugs/unpacked-save-is-listed-as-a-snapshot.md) |
 | A sweep over `solver.precision` skips the check of a stored scalar's range | True by reading, and no wrong number: the solver makes the same check as it starts |
 | A scalar's `noise` is added to a stored start too | Meant, as the manual says |
-| `export 180` takes a run's folder that is named with digits for a job's id | Seen, and not changed |
-| Ctrl-C on `run` in a pipe, or a closed terminal, saves but exits 1 | Seen, and not changed |
+| `export 180` takes a run's folder that is named with digits for a job's id | [Fixed](../bugs/small-faults-of-a-runs-folder.md) |
+| Ctrl-C on `run` in a pipe, or a closed terminal, saves but exits 1 | [Fixed](../bugs/small-faults-of-a-runs-folder.md) |
 | `Results.diagnostics()` needs `summary.json`, which a first run has yet to write; a set of probes with no records at first may be numbered differently in two folders | By reading only |
+| In S3, running a finished part again can spoil an export | No bug, by reading. That begins a new export of a later save, as in a folder. The field gives an error, and no wrong value, until the other parts follow. A job that has gone back instead is refused |

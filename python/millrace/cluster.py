@@ -52,6 +52,15 @@ class Cluster:
     def __repr__(self) -> str:
         return f"Cluster({self.folder!r})"
 
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Cluster) and self._place() == other._place()
+
+    def __hash__(self) -> int:
+        return hash(self._place())
+
+    def _place(self) -> str:
+        return os.path.realpath(self.folder or os.environ.get("MILLRACE_CLUSTER", ""))
+
     def submit(
         self,
         case: StrPath,
@@ -79,7 +88,7 @@ class Cluster:
             raise TypeError("give a list of values for each key")
         lists = {key: list(some) for key, some in values.items()}
         flags = [f"--sweep={key}=" + ",".join(map(toml, some)) for key, some in lists.items()]
-        after_id = after.id if isinstance(after, Job) else after
+        after_id = None if after is None else self._id_of(after)
         flags += assignments(set) + options(workers=workers, after=after_id, request_id=request_id)
         ids = self._call("submit", flags, case).split()
         combinations = itertools.product(*lists.values())
@@ -108,7 +117,7 @@ class Cluster:
         search: str | None = None,
     ) -> list[dict[str, Any]]:
         """The workers and coordinators that pass the filters."""
-        id = None if job is None else id_of(job)
+        id = None if job is None else self._id_of(job)
         return self._list("nodes", state=with_commas(state), job=id, rack=rack, search=search)
 
     def usage(self) -> list[dict[str, Any]]:
@@ -139,10 +148,10 @@ class Cluster:
         while True:
             try:
                 listed = self.queue(user=owner) if left[1:] else []
-                known = {status["job"]: status for status in listed}
-                users = {known[job.id]["user"] for job in left if job.id in known}
+                known = {self.job(status["job"]): status for status in listed}
+                users = {known[job]["user"] for job in left if job in known}
                 owner = users.pop() if len(users) == 1 else None
-                left = [job for job in left if not has_finished(known.get(job.id) or job.status())]
+                left = [job for job in left if not has_finished(known.get(job) or job.status())]
                 heard = time.monotonic()
             except (BadInput, JobFailed):
                 raise
@@ -156,21 +165,32 @@ class Cluster:
                 raise TimeoutError(f"job {left[0].id} has not finished after {timeout} s")
             time.sleep(min(0.02 + waited / 20, LONGEST_POLL_SECONDS, timeout - waited))
 
+    def _id_of(self, job: JobOrId) -> str:
+        """Ids repeat between clusters, but dates of submission do not."""
+        if isinstance(job, Job):
+            return job.id if job.cluster == self else self._id_of(job.status())
+        if not isinstance(job, Mapping):
+            return str(job)
+        if "submitted" in job:
+            try:
+                submitted = self.job(job["job"]).status()["submitted"]
+            except BadInput:  # the command will say so, once it has dealt with the rest
+                submitted = job["submitted"]
+            if submitted != job["submitted"]:
+                raise BadInput(f"that job {job['job']} is of another cluster than {self}")
+        return str(job["job"])
+
     def _list(self, command: str, **filters: object) -> list[dict[str, Any]]:
         return list(json.loads(self._call(command, options(json=True, **filters))))
 
     def _order_all(self, command: str, jobs: JobOrId | Iterable[JobOrId]) -> None:
         # The id "12" is not jobs 1 and 2.
         several = [jobs] if isinstance(jobs, (Job, str, int, Mapping)) else jobs
-        if ids := [id_of(job) for job in several]:
+        if ids := [self._id_of(job) for job in several]:
             self._call(command, [], *ids)
 
     def _call(self, command: str, flags: list[str], *operands: StrPath) -> str:
         return call(command, flags + options(cluster=self.folder), *operands)
-
-
-def id_of(job: JobOrId) -> str:
-    return job.id if isinstance(job, Job) else str(job["job"] if isinstance(job, Mapping) else job)
 
 
 def has_finished(status: Mapping[str, Any]) -> bool:
@@ -183,7 +203,7 @@ def has_finished(status: Mapping[str, Any]) -> bool:
 class Job:
     """A job of a cluster. Each method does what the command of its name does."""
 
-    cluster: Cluster = field(repr=False, compare=False)
+    cluster: Cluster = field(repr=False, hash=False)
     id: str
     values: Mapping[str, object] = field(default_factory=dict, compare=False)
     """Those of the keys that a sweep varied."""

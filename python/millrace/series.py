@@ -18,6 +18,8 @@ from xarray.core import indexing
 
 # Those that differ from one snapshot to the next.
 OWN_ATTRIBUTES = ("time", "step", "identity")
+# Those that tell of a reduced export.
+CHOICES = ("chosen_variables", "single_precision")
 
 
 class Stacked(xr.backends.BackendArray):
@@ -74,6 +76,10 @@ def open_series(paths: Sequence[Path], first: xr.Dataset) -> xr.Dataset:
                 raise ValueError(
                     f"{path.name} is on another grid than {paths[0].name}, since the grid moves "
                     "with the flow. Export them with aligned=True, or open one with field(step)")
+            if any(file.attrs.get(name) != first.attrs.get(name) for name in CHOICES):
+                raise ValueError(
+                    f"{path.name} has other variables or another precision than {paths[0].name}. "
+                    "Export them alike, or open one with field(step)")
             times.append(file.attrs["time"])
             steps.append(file.attrs["step"])
     return xr.Dataset(

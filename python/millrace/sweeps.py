@@ -19,6 +19,11 @@ INCIDENTAL = {"name", "resources", "checkpoint", "output", "time.end_time", "tim
               "time.until_converged"}
 # Members often start from one another, so these count only if the rest do not tell them apart.
 OF_THE_START = {"initial.kind", "initial.path", "initial.job"}
+# The defaults that a summary's `settings` lack, or hold in another form; and the keys that rule one
+# out.
+DEFAULTS = {"time.cfl": 2.6, "grid.stretch": 0, "forces.factor": 1, "turbines.yaw": 0,
+            "turbines.rows": 1, "turbines.columns": 1}
+RIVALS = {"time.cfl": "time.dt", "grid.stretch": "grid.y_faces"}
 
 
 def open_sweep(members: Iterable[Results | StrPath], group: str | None = None) -> xr.Dataset:
@@ -101,13 +106,23 @@ def differences(summaries: list[dict[str, Any]]) -> dict[str, list[Any]]:
         if all(value == values[0] for value in values):
             continue
         if all(is_number(case[key]) for case in cases if key in case):
-            found[key] = [case.get(key, own.get(key, math.nan))
+            found[key] = [case.get(key, default_of(key, case, own))
                           for case, own in zip(cases, defaults)]
         else:
             are_flags = all(isinstance(value, bool) for value in values)
             found[key] = [own if are_flags or isinstance(own, str) else toml(own) for own in values]
     others = {key: values for key, values in found.items() if key not in OF_THE_START}
     return others if len(set(zip(*others.values()))) == len(cases) else found
+
+
+def default_of(key: str, case: dict[str, Any], settings: dict[str, Any]) -> Any:
+    if RIVALS.get(key) in case:
+        return math.nan
+    table = key.rpartition(".")[0]
+    if any(other.startswith(table + ".") for other in case) or table == "time":
+        if (default := DEFAULTS.get(re.sub(r"\[\d+\]", "", key))) is not None:
+            return default
+    return settings.get(key, math.nan)
 
 
 def is_number(value: Any) -> bool:

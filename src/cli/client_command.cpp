@@ -7,10 +7,15 @@
 
 namespace millrace::inline cli {
 
+Path inherited_cluster() {
+  const char* folder = std::getenv("MILLRACE_CLUSTER");
+  return folder == nullptr ? "" : folder;
+}
+
 ClusterFolder cluster_folder(const Path& given) {
   if (!given.empty()) return {given};
-  const char* inherited = std::getenv("MILLRACE_CLUSTER");
-  if (inherited == nullptr || *inherited == '\0')
+  const Path inherited = inherited_cluster();
+  if (inherited.empty())
     throw BadInput("name the cluster's folder with --cluster DIR, or in MILLRACE_CLUSTER");
   return {inherited};
 }

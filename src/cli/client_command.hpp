@@ -6,6 +6,8 @@
 
 namespace millrace::inline cli {
 
+// That of $MILLRACE_CLUSTER, which may be empty.
+Path inherited_cluster();
 // `given`, or else $MILLRACE_CLUSTER. Throws BadInput if there is neither.
 ClusterFolder cluster_folder(const Path& given);
 

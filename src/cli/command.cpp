@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <map>
 #include <regex>
+#include <span>
 
 #include "base/build.hpp"
 #include "base/error.hpp"
@@ -52,6 +53,24 @@ CLI::Option* add(CLI::App& app, const Option& option, bool* target) {
   return app.add_flag(option.name, *target, option.help);
 }
 
+// The library would take the next word for the missing value, even if that is another option. An
+// unset variable in a script gives just this.
+void require_values(const std::vector<Command>& commands, std::span<const char* const> words) {
+  std::map<std::string_view, bool> takes_value;
+  for (const Command& command : commands)
+    for (const Option& option : command.options)
+      if (option.name.starts_with("--"))
+        takes_value[option.name] |= !std::holds_alternative<bool*>(option.target);
+  const auto name_in = [](std::string_view word) { return word.substr(0, word.find('=')); };
+  for (auto word = words.begin(); word != words.end() && std::string_view(*word) != "--"; ++word) {
+    const std::string name(name_in(*word));
+    if (!takes_value.contains(name) || !takes_value[name]) continue;
+    if (*word == name + "=" ||
+        (*word == name && word + 1 != words.end() && takes_value.contains(name_in(word[1]))))
+      fail<BadInput>("{} has no value", name);
+  }
+}
+
 }  // namespace
 
 void run_command_line(const std::vector<Command>& commands, int count,
@@ -76,6 +95,7 @@ void run_command_line(const std::vector<Command>& commands, int count,
                  option.target);
   }
 
+  require_values(commands, std::span(arguments, count));
   try {
     program.parse(count, arguments);
   } catch (const CLI::Success& request) {

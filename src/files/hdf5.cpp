@@ -34,6 +34,11 @@ static_assert(std::is_same_v<hid_t, std::int64_t>);
       &cause);
   if (cause.kind == H5E_WRITEERROR && system_error != 0)
     throw std::system_error(system_error, std::generic_category(), "cannot write an HDF5 file");
+  // Writer::create_virtual has it fail so.
+  if (cause.text.starts_with("normalization method"))
+    fail(
+        "one of its parts cannot be opened; the limit on open files, `ulimit -n`, must allow for "
+        "all of them");
   fail("HDF5: {}", cause.text);
 }
 

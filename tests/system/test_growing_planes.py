@@ -240,9 +240,9 @@ def test_a_frozen_archive_that_has_lost_its_lock_harms_nothing(archive, frozen):
     assert archive.is_whole() and archive.was_copied()
 
 
-def test_the_probes_table_grows_in_place(case, tmp_path):
-    path, inodes = case(output={"probes": [[1.0, 0.0, 0.3]]}), set()
-    for steps in 4, 8:
+def test_the_probes_files_grow_in_place(case, tmp_path):
+    path, inodes = case(output={"probes": [[n / 200, 0.0, 0.3] for n in range(1000)]}), set()
+    for steps in 70, 72:
         millrace("run", path, "--out", tmp_path / "out", "--set", f"time.steps={steps}")
-        inodes.add((tmp_path / "out" / "probes.csv").stat().st_ino)
-    assert len(inodes) == 1
+        inodes |= {file.stat().st_ino for file in tmp_path.glob("out/probes.*")}
+    assert len(inodes) == 2

@@ -119,12 +119,14 @@ def test_the_wall_has_its_value_of_each_time_and_the_statistics_their_mean(resul
 @pytest.mark.parametrize("number, first", [(1, 0), (2, 1)])
 def test_inflow_is_the_plane_in_metres_and_seconds(results, tmp_path, number, first):
     out = tmp_path / "wind.bts"
-    millrace("inflow", results, "--out", out, "--height", 300, "--hub", 90, "--speed", 10,
-             *(["--plane", number] if number > 1 else []))
+    said = millrace("inflow", results, "--out", out, "--height", 300, "--hub", 90, "--speed", 10,
+                    *(["--plane", number] if number > 1 else [])).stdout
     header, wind = read_turbsim(out)
     heights = header["bottom"] + header["dz"] * np.arange(header["rows"])
     assert (header["hub"], header["speed"], header["dy"]) == (90, 10, 300 * LZ / NZ)
     assert wind[:, np.isclose(heights, 90), :, 0].mean() == pytest.approx(10, abs=1e-4)
+    at_hub = wind[:, np.isclose(heights, 90)].mean(axis=(0, 1, 2))
+    assert f"the mean wind is {np.hypot(*at_hub[:2]):.4g} m/s" in said
     plane = load(results / "planes" / "x_1.h5").isel(time=slice(first, None))
 
     def at(name, metres):

@@ -366,3 +366,61 @@ def test_an_ended_job_shows_its_start_and_promises_no_save(start_cluster, case, 
     browser.wait_for("Profiles and slices")
     assert not re.search("none yet|once the job has saved|next save", browser.text("#job"))
     assert "from the side, at t = 0" in browser.text("#plots")
+
+
+def test_an_address_of_a_part_of_the_page_is_no_token(study):
+    _, browser, _, ada = study
+    browser.open(address(ada))
+    browser.wait_for("Signed in as ada", "header")
+    browser.open(f"https://{ada.address}/#machines")
+    browser.wait_for("Signed in as ada", "header")
+
+
+def test_going_back_shows_the_job_that_was_shown_before(study):
+    _, browser, _, ada = study
+    browser.open(address(ada))
+    browser.wait_for("Job 1:")
+    browser.click("#queue a[href='?job=210']")
+    browser.wait_for("Job 210:")
+    browser.run("history.back()")
+    browser.wait_for("Job 1:")
+
+
+def test_a_removed_user_sees_only_the_form(study):
+    cluster, browser, _, _ = study
+    browser.open(address(Api.leader(cluster, cluster.command("user", "add", "bo").stdout.strip())))
+    browser.wait_for("worker-1")
+    cluster.command("user", "remove", "bo")
+    browser.wait_for("Your token")
+    assert "worker-1" not in browser.text()
+
+
+def test_the_plots_verdict_goes_at_once_when_the_jobs_end_changes(running):
+    cluster, browser = running
+    browser.wait_for("The average covers", "#plots")
+    browser.run(HOLD_PLOTS)
+    cluster.command("extend", 1, "--steps", 777)
+    browser.wait_for("step 777", "#job-facts")
+    assert "The average covers" not in browser.text("#plots")
+    release_plots(browser)
+    browser.wait_for("The average covers", "#plots")
+
+
+@pytest.mark.parametrize("count", [1, 4])
+def test_each_turbines_dot_has_a_bar_of_two_errors_within_the_frame(study, count):
+    _, browser, _, ada = study
+    browser.open(address(ada))
+    numbers = list(range(1, count + 1))
+    dots = {"name": "power", "dots": True, "x": numbers, "y": [50] * count, "error": [10] * count}
+    bars, ticks, frame = browser.run("""
+      const box = document.body.appendChild(document.createElement("div"));
+      const axis = {label: ""}, all = (selector) => [...box.querySelectorAll(selector)];
+      drawPlots(box, {figures: [{title: "", x: axis, y: axis, series: [arguments[0]]}]});
+      return [all("svg svg line").map(({y1, y2}) => [y1.baseVal.value, y2.baseVal.value]),
+              all("text").map((text) => [text.textContent, text.getAttribute("y") - 4]),
+              all("svg svg").map(({y, height}) => [y.baseVal.value, height.baseVal.value])[0]]
+      """, dots)
+    places = {float(text): y for text, y in ticks if text}
+    assert [tick for tick in places if tick < 10] == numbers
+    assert bars == [pytest.approx([places[70], places[30]], abs=0.1)] * count
+    assert frame[0] < places[70] < places[30] < sum(frame)

@@ -289,7 +289,7 @@ def test_a_backup_exports_a_job_that_has_been_archived_since(
             nodes.kill(lone)
             nodes.start(lone, last)
         wait_until(lambda: not cluster.nodes(role="worker", state="down"))
-        wait_until(lambda: not cluster.status(job)["snapshots"])
+        assert not holds_for(3, lambda: cluster.status(job)["snapshots"])
         cluster.command("export", job, "--out", tmp_path / "after", timeout=15)
         assert (tmp_path / "after" / "final.h5").exists()
         assert "workers have deleted its snapshot" in cluster.command("logs", job).stdout

@@ -143,14 +143,19 @@ def test_a_field_does_not_open_without_each_of_its_parts(cluster, job, tmp_path,
     assert checked(out / "final.h5")["max_divergence"] < 1e-12
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="the links name the field, and not the part")
 def test_a_part_under_the_name_of_another_gives_an_error(cluster, job, tmp_path):
     for part in range(1, 5):
         out = cluster.export(job, tmp_path / "out", "--part", f"{part}/4")
     (out / "final.parts/3-of-4.h5").write_bytes((out / "final.parts/2-of-4.h5").read_bytes())
     with pytest.raises((OSError, KeyError)), h5py.File(out / "final.h5") as file:
         file["u"][...]
+
+
+def test_check_names_the_limit_on_open_files(cluster, job, tmp_path):
+    for part in range(1, 17):
+        path = cluster.export(job, tmp_path / "out", "--part", f"{part}/16") / "final.h5"
+    assert "limit on open files" in millrace("check", path, status=2, preexec_fn=lambda: (
+        resource.setrlimit(resource.RLIMIT_NOFILE, (16, 16)))).stderr
 
 
 def test_a_part_that_cannot_be_opened_as_it_is_read_gives_an_error(

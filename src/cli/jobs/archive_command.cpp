@@ -51,7 +51,7 @@ class Archive {
   // Throws unless the output of the job with that status belongs here.
   void require_fit(const Json& status) const {
     following_->require_held();
-    require_same_job(first_, status);
+    require_same_job(user.job, first_.at("submitted"), status);
     if (s3) s3->require_same_flow(status);
   }
 

@@ -7,6 +7,7 @@
 #include "cli/jobs/run_folder.hpp"
 #include "cli/jobs/s3_output.hpp"
 #include "cluster/client/held_job.hpp"
+#include "cluster/client/row_stream.hpp"
 
 namespace millrace::inline cli {
 namespace {
@@ -145,7 +146,7 @@ void export_to_s3(const ExportRequest& request, Client& client, const std::strin
                  .folder = checksum(bytes_of(s3.address()))};
   Index step = 0;
   with_held_job(client, id, part, HeldFor::results, part ? turn : Try{}, [&](HeldJob& job) {
-    require_same_job(status, job.status());
+    require_same_job(id, status.at("submitted"), job.status());
     s3.note(job.status().at("saved_step"), job.status());
     s3.place().write_whole(".tried-" + name, {});
     export_held(request, s3.folder(), job, lock, part);

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+#include <numbers>
+
 #include "base/error.hpp"
 #include "cli/text.hpp"
 #include "files/turbsim.hpp"
@@ -34,11 +37,13 @@ void inflow(const InflowRequest& request) {
   fmt::print(
       "Wrote {}: {} x {} points, {:.4g} m wide and from {:.4g} to {:.4g} m up; {} records, {:.4g} "
       "s "
-      "apart.\nAt the hub the mean wind points {:.1f} degrees to the {} of x, looking downwind.\n"
+      "apart.\nAt the hub the mean wind is {:.4g} m/s, and points {:.1f} degrees to the {} of x, "
+      "looking downwind.\n"
       "It is from planes/{}.\n",
       request.out.string(), wind.columns, wind.rows, wind.width, wind.bottom, wind.top,
-      wind.records, wind.interval, std::abs(wind.direction), wind.direction < 0 ? "right" : "left",
-      wind.plane);
+      wind.records, wind.interval,
+      *request.speed / std::cos(wind.direction * std::numbers::pi / 180), std::abs(wind.direction),
+      wind.direction < 0 ? "right" : "left", wind.plane);
   if (wind.has_ended_early)
     remark(
         fmt::format("Warning: {} ends before another plane, so the case has dropped or changed it",

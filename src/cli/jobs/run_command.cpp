@@ -277,6 +277,17 @@ class Run {
     if (const Index saved = status.at("saved_step"); status.at("step") > saved)
       fail("steps {} to {} could not be saved; run the same command again to compute them anew",
            saved + 1, status.at("step").get<Index>());
+    try {
+      tell_of_end(status);
+    } catch (const std::system_error&) {
+      if (interrupts() == 0) throw;
+    }
+    // The same interrupt may have ended the reader of a pipe, or closed the terminal.
+    if (interrupts() > 0 && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0))
+      std::clearerr(stdout);
+  }
+
+  void tell_of_end(const Json& status) const {
     fmt::print("{} at step {}, time {:.6g}{}\n",
                status.at("state") == "finished" ? "Finished" : "Saved",
                status.at("saved_step").get<Index>(), status.at("saved_time").get<double>(),

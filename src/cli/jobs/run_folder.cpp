@@ -44,6 +44,17 @@ std::string job_of_run(const Path& out) {
   return record->job;
 }
 
+bool names_a_folder(const std::string& job, const Path& cluster) {
+  if (job.find_first_not_of("0123456789") != std::string::npos) return fs::is_directory(job);
+  if (job.empty() || !cluster.empty() ||
+      !fs::exists(RunCluster::record_in(RunCluster::folder_in(job))))
+    return false;
+  if (!inherited_cluster().empty())
+    fail<BadInput>("{0} may be a job's id or the run in that folder; give --cluster, or ./{0}",
+                   job);
+  return true;
+}
+
 }  // namespace
 
 RunCluster::RunCluster(LocalCluster& cluster, Use use)
@@ -100,8 +111,7 @@ Path RunCluster::place() const { return place_of(folder_); }
 
 void reach_job(const std::string& job, const Path& cluster,
                const std::function<void(Client&, const std::string&)>& use) {
-  const bool is_folder =
-      job.find_first_not_of("0123456789") != std::string::npos && fs::is_directory(job);
+  const bool is_folder = names_a_folder(job, cluster);
   const std::string id = is_folder ? job_of_run(job) : job;
   Path folder = is_folder ? Path(job) : cluster_folder(cluster).path;
   if (fs::exists(RunCluster::record_in(RunCluster::folder_in(folder))))

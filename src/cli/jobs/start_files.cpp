@@ -1,41 +1,18 @@
 #include "cli/jobs/start_files.hpp"
 
-#include <algorithm>
-
 #include "base/json.hpp"
-#include "case/terms/traits.hpp"
 #include "files/slabs.hpp"
 
 namespace millrace::inline cli {
-namespace {
 
-// Beyond the expected bulk velocity, it sets the layer on an oscillating wall, and the speed of the
-// convection that a flux or a source drives.
-bool viscosity_decides(const Case& settings) {
-  return settings.flow.viscosity == 0 || settings.walls.oscillation ||
-         std::ranges::any_of(settings.scalars, [](const ScalarSettings& scalar) {
-           return scalar.buoyancy != 0 &&
-                  (scalar.source != 0 || scalar.fluxes != decltype(scalar.fluxes){});
-         });
-}
-
-}  // namespace
-
-// The seed decides nothing about the uploaded values.
+// Any setting may decide the conversion or its checks, unless it is known not to.
 std::string StartFiles::key_of(const CaseInput& input) {
-  const Case& settings = input.settings;
-  Case deciding{.grid = settings.grid,
-                .flow = settings.flow,
-                .initial = settings.initial,
-                .walls = settings.walls,
-                .canopy = settings.canopy,
-                .scalars = settings.scalars};
+  Case deciding = input.settings;
+  deciding.name.clear();
   deciding.initial.seed = 1;
   deciding.initial.perturb = false;
-  deciding.initial.path.clear();
-  if (!viscosity_decides(settings)) deciding.flow.viscosity = 1;
-  deciding.flow.expected_friction_velocity = deciding.flow.frame_velocity = 0;
-  return input.initial_file().string() + Json{deciding, terms::traits_of(settings).is_local}.dump();
+  deciding.resources = {};
+  return fmt::format("{} {:016x}", input.initial_file().string(), checksum(encode(deciding)));
 }
 
 const StartField& StartFiles::open(const CaseInput& input) {
@@ -61,6 +38,10 @@ std::optional<std::string> StartFiles::sum(const CaseInput& input) {
       sum = checksum(bytes_of(std::span(values)), sum);
     }
   return known = fmt::format("{:016x}", sum);
+}
+
+std::string& StartFiles::upload(const CaseInput& input) {
+  return uploads_[Json::array({sum(input), open(input).scalars}).dump()];
 }
 
 void StartFiles::check(const CaseInput& input) {

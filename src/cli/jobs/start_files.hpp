@@ -1,5 +1,5 @@
 // The initial files of a command's cases. Cases that make the same field of one file, as the
-// members of an ensemble do, share its check and its upload.
+// members of an ensemble do, share its upload.
 #pragma once
 
 #include <map>
@@ -17,18 +17,19 @@ class StartFiles {
   void check(const CaseInput& input);
   // Of the field's grid and values, all of which it reads. Nothing if the file has gone.
   std::optional<std::string> sum(const CaseInput& input);
-  // The id of the field's upload, for the caller to keep up to date; empty at first.
-  std::string& upload(const CaseInput& input) { return known_[key_of(input)].upload; }
+  // The id of the upload of a field with that sum, for the caller to keep up to date; empty at
+  // first.
+  std::string& upload(const CaseInput& input);
 
  private:
   struct Known {
     bool is_checked = false;
-    std::string upload;
     std::optional<std::string> sum;
   };
   static std::string key_of(const CaseInput& input);
 
   std::map<std::string, Known> known_;
+  std::map<std::string, std::string> uploads_;
   std::string open_key_;
   StartField open_;  // only one, since it may hold gigabytes of expanded chunks
 };

@@ -138,7 +138,7 @@ std::string Submitter::submit(const CaseInput& input, const std::string& request
   const InitialSettings& initial = input.settings.initial;
   const Json request = request_for(input, request_id);
   const bool is_new = initial.is_stored() && try_out(input, request_id);
-  if (shares_saves_ && initial.kind == StartKind::job && !initial.step &&
+  if (is_sweep_ && initial.kind == StartKind::job && !initial.step &&
       !time_in_parent(input.settings) && initial.job != after_)
     return send_with_shared_save(initial.job, request, is_new);
   return is_new && initial.kind == StartKind::file ? send_with_field(input, request)
@@ -164,7 +164,8 @@ std::string Submitter::send_with_shared_save(const JobId& parent, Json request, 
 }
 
 std::string Submitter::send_with_field(const CaseInput& input, Json request) {
-  std::string& upload = files_.upload(input);
+  std::string unshared;
+  std::string& upload = is_sweep_ ? files_.upload(input) : unshared;
   request["conversion"] = files_.open(input).report;
   try {
     request["upload"] = upload;

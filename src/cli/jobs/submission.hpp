@@ -29,8 +29,9 @@ class Submitter {
   // It sends only that part of a start field, and makes the job only if no other part is missing.
   void send_only(Part part) { part_ = part; }
 
-  // Cases that start from the latest save of one job then all get the same one.
-  void share_saves() { shares_saves_ = true; }
+  // Cases that start from the latest save of one job then all get the same one, and those that
+  // make the same field of a file share its upload.
+  void share_starts() { is_sweep_ = true; }
 
   // Throws what `submit` would, but uploads nothing and makes no job. False if the request has
   // already made its job. `behind` new jobs will be submitted before it.
@@ -56,7 +57,7 @@ class Submitter {
   std::string after_;
   std::optional<Part> part_;
   bool compares_fields_ = false;
-  bool shares_saves_ = false;
+  bool is_sweep_ = false;
   std::map<JobId, SharedSave> shared_;  // by parent
   std::set<std::string> warned_;
 };

@@ -41,7 +41,7 @@ void submit(const SubmitOptions& options) {
           "share");
     submitter.send_only(Part::parse(options.part));
   }
-  if (is_sweep) submitter.share_saves();
+  if (is_sweep) submitter.share_starts();
   const auto id_of = [&](Index index) {
     return is_sweep ? fmt::format("{}/{}", id, index + 1) : id;
   };

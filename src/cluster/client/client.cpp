@@ -189,6 +189,14 @@ std::string Client::send(const HttpRequest& request) {
 
 // A command that lasts for days may outlive the certificates, or a coordinator's address.
 void Client::read_folder_again() {
+  std::error_code error;
+  if (std::filesystem::exists(folder_.path, error) || error)
+    folder_missed_at_.reset();
+  else if (!folder_missed_at_)
+    folder_missed_at_ = monotonic_seconds();
+  else if (monotonic_seconds() - *folder_missed_at_ > kUsualPatience)
+    fail<BadInput>("the cluster does not answer, and its folder {} has been moved or removed",
+                   folder_.path.string());
   try {
     const auto coordinators = folder_.settings().coordinators;
     for (std::size_t index = 0; index < std::min(coordinators.size(), connections_.size()); ++index)

@@ -113,6 +113,7 @@ class Client {
   std::vector<Connection> connections_;
   std::size_t current_ = 0;
   std::size_t hinted_ = 0;
+  std::optional<double> folder_missed_at_;  // since when it has been gone
   bool ever_heard_ = false;
   bool may_have_repeated_ = false;
 };

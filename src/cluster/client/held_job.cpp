@@ -127,12 +127,6 @@ Json HeldJob::leaders_records() const {
 
 Manifest HeldJob::manifest(const DatasetId& id) { return manifest_of(*transfer_, id); }
 
-void require_same_job(const Json& earlier, const Json& status) {
-  if (earlier.at("submitted") != status.at("submitted"))
-    fail<BadInput>("job {} is gone, and the cluster has given its id to another",
-                   status.at("job").get<std::string>());
-}
-
 void with_held_job(const Client& client, const std::string& job, const std::optional<Part>& part,
                    HeldFor purpose, Try turn, const std::function<void(HeldJob&)>& use) {
   constexpr Index kMostTries = 3;

@@ -61,10 +61,6 @@ class HeldJob : public JobResults {
   std::jthread holder_;
 };
 
-// Throws BadInput unless the two statuses are of one job. A cluster that is wiped uses its ids
-// again.
-void require_same_job(const Json& earlier, const Json& status);
-
 // Calls `use` with such a job. If the hold lapses and its data goes, as when this machine is cut
 // off for a minute, it begins again with the latest save. A part fails instead, since another may
 // have finished with the earlier one.

@@ -14,14 +14,21 @@ bool has_ended(std::string_view state) {
   return state == "finished" || state == "failed" || state == "cancelled";
 }
 
+void require_same_job(const std::string& job, double submitted, const Json& status) {
+  if (status.at("submitted") != submitted)
+    fail<BadInput>("job {} is gone, and the cluster has given its id to another", job);
+}
+
 RowStream::RowStream(Client& client, const std::string& job, Step first)
-    : client_(client), path_(job_path(job)), wanted_(std::max(first, Step(1))) {}
+    : client_(client), job_(job), wanted_(std::max(first, Step(1))) {}
 
 std::span<const Row> RowStream::next(double wait_seconds) {
   const std::string path = fmt::format("{}/rows?format=binary&columns=all&from={}&limit={}&wait={}",
-                                       path_, wanted_, kRowsInAnAnswer, wait_seconds);
+                                       job_path(job_), wanted_, kRowsInAnAnswer, wait_seconds);
   const Json answer = parse_cbor(
       bytes_of(client_.send({.method = "GET", .path = path, .work_seconds = wait_seconds})));
+  if (!submitted_) submitted_ = answer.at("submitted");
+  require_same_job(job_, *submitted_, answer);
   rows_.clear();
   unpack_rows(answer.at("rows").get_binary(), rows_);
   for (const Row& row : rows_) {

@@ -10,6 +10,8 @@ namespace millrace::inline client {
 
 // Whether a job in this state has stopped for good, unless it is extended.
 bool has_ended(std::string_view state);
+// Throws BadInput unless that is the job of that date. A cluster that is wiped uses its ids again.
+void require_same_job(const std::string& job, double submitted, const Json& status);
 
 class RowStream {
  public:
@@ -25,7 +27,8 @@ class RowStream {
 
  private:
   Client& client_;
-  std::string path_;
+  std::string job_;
+  std::optional<double> submitted_;
   Step wanted_;
   Step logged_;
   std::string state_;

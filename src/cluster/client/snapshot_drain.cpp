@@ -1,6 +1,7 @@
 #include "cluster/client/snapshot_drain.hpp"
 
 #include "cluster/client/held_job.hpp"
+#include "cluster/client/row_stream.hpp"
 #include "files/export/history_note.hpp"
 #include "files/export/xdmf.hpp"
 
@@ -28,7 +29,7 @@ void SnapshotDrain::catch_up(const Json& status, const Written& written) {
 
 std::exception_ptr SnapshotDrain::write_fresh(const Json& status, const Written& written) {
   HeldJob job(client_, user_.job);
-  require_same_job(status, job.status());
+  require_same_job(user_.job, status.at("submitted"), job.status());
   std::exception_ptr failure;
   const auto is_written = [&](const DatasetId& id) { return written_.contains(id.step); };
   std::vector<DatasetId> fresh = job.snapshots();

@@ -74,8 +74,8 @@ void settle_ports(const ClusterFolder& folder, const LocalShape& shape, PortClai
   const Path place_file = folder.path / "place.json";
   const Json place{{"format", kPlaceFormat},
                    {"path_sum", checksum(bytes_of(folder.path.string()))}};
-  const bool is_noted =
-      fs::exists(place_file) && read_versioned_json(place_file, kPlaceFormat) == place;
+  const bool is_noted = fs::exists(place_file) && Json::accept(read_file(place_file)) &&
+                        read_versioned_json(place_file, kPlaceFormat) == place;
   const bool may_stay = is_noted || shape.coordinators > 1 ||
                         (!fs::exists(place_file) && !fs::exists(folder.path / kRunRecordFile));
   const bool is_new = !fs::exists(folder.settings_file());

@@ -11,15 +11,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Nothing if the file cannot be read.
-std::optional<double> attribute_of(const Path& field, const char* name) {
-  try {
-    return hdf5::Reader(field).number(name);
-  } catch (const std::runtime_error&) {
-    return std::nullopt;
-  }
-}
-
 void move_field(const Path& field, const Path& into) {
   create_folders(into);
   for (const Path& path :
@@ -83,6 +74,14 @@ void judge_by_rows(JobResults& job, const Path& folder, Snapshots& unjudged) {
 }
 
 }  // namespace
+
+std::optional<double> attribute_of(const Path& field, const char* name) {
+  try {
+    return hdf5::Reader(field).number(name);
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
 
 Path first_vacant_path(const std::function<Path(Index)>& path_of) {
   Index number = 1;

@@ -117,7 +117,11 @@ class FieldExport {
     if (!has_all_variables()) facts_.push_back(names_of_variables());
     if (!part_) return;
     facts_.insert(facts_.end(), {save.blocks, part_->count});
-    parts_.emplace(path, part_->count, fmt::format("step_{}_{:014x}", field_.step, identity()));
+    // A part must fit those that an earlier release has written of this very field.
+    const bool names_parts = !has_identity(path);
+    if (names_parts) facts_.push_back("named parts");
+    parts_.emplace(path, part_->count, fmt::format("step_{}_{:014x}", field_.step, identity()),
+                   names_parts);
   }
 
   void write(const FolderLock& lock, const Additions& additions) const {
@@ -159,16 +163,16 @@ class FieldExport {
     return names;
   }
 
+  bool has_identity(const Path& path) const {
+    return attribute_of(path, "identity") == static_cast<double>(identity());
+  }
+
   // The stamp is written after it, so a file that is newer has been changed since.
   bool is_current(const Path& path, const Path& stamp) const {
-    try {
-      const hdf5::Reader file(path);
-      return fs::last_write_time(path) <= fs::last_write_time(stamp) &&
-             file.number("identity") == static_cast<double>(identity()) &&
-             (!part_ || file.number("part") == static_cast<double>(part_->number));
-    } catch (const std::runtime_error&) {
-      return false;
-    }
+    std::error_code missing;  // which gives the earliest date
+    return has_identity(path) &&
+           (!part_ || attribute_of(path, "part") == static_cast<double>(part_->number)) &&
+           fs::last_write_time(path, missing) <= fs::last_write_time(stamp, missing);
   }
 
   // Several parts may share the folder, so each makes the files that all write in its own.

@@ -37,8 +37,8 @@ Path FieldParts::relative_path(Index number) const {
 // HDF5 follows at most 16 links along a path, but does not count those within a link that it has
 // left behind. So `past_8` is a link to the next part's `past_4/past_2/past_1`, and 1,000 parts are
 // passed with 12.
-std::string FieldParts::route_past(Index parts) const {
-  std::string route = "/" + field_;
+std::string FieldParts::route_past(Index parts, Index from) const {
+  std::string route = "/" + field_ + (names_parts_ ? fmt::format("/part_{}", from) : "");
   for (auto left = static_cast<std::uint64_t>(parts); left > 0; left -= std::bit_floor(left))
     route += fmt::format("/past_{}", std::bit_floor(left));
   return route;
@@ -46,8 +46,9 @@ std::string FieldParts::route_past(Index parts) const {
 
 void FieldParts::link_part(const hdf5::Writer& file, Index number) const {
   for (Index parts = 1; number + parts <= count_; parts *= 2)
-    file.link(route_past(parts), relative_path(number + 1).filename(), route_past(parts - 1));
-  file.link(field_ + "/index", ".." / index_.filename(), field_);
+    file.link(route_past(parts, number), relative_path(number + 1).filename(),
+              route_past(parts - 1, number + 1));
+  file.link(route_past(0, number) + "/index", ".." / index_.filename(), field_);
 }
 
 void FieldParts::add_variable(const hdf5::Writer& index, const std::string& name,
@@ -59,7 +60,7 @@ void FieldParts::add_variable(const hdf5::Writer& index, const std::string& name
     for (Index region = 0; const std::vector<Range>& box : boxes[number - 1])
       sources.push_back({relative_path(number), group_of(region++) + name, box});
   index.create_virtual(fmt::format("{}/{}", field_, name), axes, sources, numbers);
-  index.link(name, relative_path(1), fmt::format("{}/index/{}", route_past(count_ - 1), name));
+  index.link(name, relative_path(1), fmt::format("{}/index/{}", route_past(count_ - 1, 1), name));
 }
 
 }  // namespace millrace::inline files

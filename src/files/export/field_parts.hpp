@@ -2,8 +2,8 @@
 //
 // The index has a virtual dataset for each variable. The variable's name is an external link that
 // leads through every part and only then back to that dataset, so opening it fails unless all the
-// parts are there. The links lie in a group that is named after the field, so a part of another
-// step is missing too.
+// parts are there. The links lie in a group that is named after the field and the part, so a part
+// of another step, or under another's name, is missing too.
 #pragma once
 
 #include "files/hdf5.hpp"
@@ -13,9 +13,13 @@ namespace millrace::inline files {
 
 class FieldParts {
  public:
-  // `field` must differ whenever the values or the cuts do.
-  FieldParts(Path index, Index count, std::string field)
-      : index_(std::move(index)), count_(count), field_(std::move(field)) {}
+  // `field` must differ whenever the values or the cuts do, or `names_parts`. That is false for a
+  // field whose export began under 0.4.0 or before.
+  FieldParts(Path index, Index count, std::string field, bool names_parts = true)
+      : index_(std::move(index)),
+        count_(count),
+        field_(std::move(field)),
+        names_parts_(names_parts) {}
 
   static Path folder_of(const Path& index) { return Path(index).replace_extension(".parts"); }
   // Removes the parts of an earlier export that had another count; with 0, all of them.
@@ -38,11 +42,12 @@ class FieldParts {
  private:
   static Path stamps_of(const Path& index);
   Path relative_path(Index number) const;
-  std::string route_past(Index parts) const;
+  std::string route_past(Index parts, Index from) const;
 
   Path index_;
   Index count_;
   std::string field_;
+  bool names_parts_;
 };
 
 }  // namespace millrace::inline files

@@ -216,6 +216,7 @@ void update_probes(JobResults& job, const ProbeSeries& series, const FolderLock&
   ProbeReader reader(job, series);
   ProbeTable table(job.settings(), series, reader, lock);
   SeriesContents contents{names_in(job.settings()), {std::ssize(series.what)}};
+  contents.least_bytes_to_grow = 2 << 20;  // as each export adds little
   contents.lay_out = [&](const hdf5::Writer& file) {
     return std::vector(contents.variables.size(), add_probe_axis(series.what, file));
   };

@@ -10,9 +10,6 @@
 namespace millrace::inline files {
 namespace {
 
-// A smaller file is quickly written anew, and then its bytes do not depend on earlier exports.
-constexpr Index kLeastBytesToGrow = 16 << 20;
-
 double step_of(const Instant& at) { return static_cast<double>(at.step.value); }
 
 Index values_in_record(const SeriesContents& contents) {
@@ -141,8 +138,9 @@ void write_anew(const JobResults& job, const Series& series, const SeriesContent
   std::vector<std::vector<hdf5::Dataset>> axes = contents.lay_out(file);
   const Index bytes = std::ssize(times) * std::ssize(contents.variables) *
                       values_in_record(contents) * (contents.numbers == single ? 4 : 8);
-  const hdf5::Dataset time =
-      bytes >= kLeastBytesToGrow ? file.growing_axis("time", times) : file.axis("time", times);
+  const hdf5::Dataset time = bytes >= contents.least_bytes_to_grow
+                                 ? file.growing_axis("time", times)
+                                 : file.axis("time", times);
   file.add("step", {time}, series.of_instants(step_of), whole);
   if (!contents.shifts.empty()) file.add("x_shift", {time}, contents.shifts);
   std::vector<hdf5::Dataset> datasets;

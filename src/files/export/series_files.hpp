@@ -17,6 +17,8 @@ struct SeriesContents {
   hdf5::Shape shape;  // of one record of a variable
   hdf5::Writer::Numbers numbers = hdf5::Writer::Numbers::real;
   std::vector<double> shifts;  // `x_shift` at each instant; empty for what stays still
+  // A smaller file is quickly written anew, and then its bytes do not depend on earlier exports.
+  Index least_bytes_to_grow = 16 << 20;
   // Sets a new file's attributes. Returns each variable's axes after `time`.
   std::function<std::vector<std::vector<hdf5::Dataset>>(const hdf5::Writer&)> lay_out;
   // Writes the records that the file lacks. There is a dataset for each variable.

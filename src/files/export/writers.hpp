@@ -31,6 +31,8 @@ std::vector<double> centre_heights(const Grid& grid, Range cells, Index stride =
 // Writes `path`, and an XDMF file beside it.
 void write_field(const JobResults& job, const StoredDataset& save, const Path& path,
                  const ExportOptions& options, const FolderLock& lock, const Additions& additions);
+// Nothing if the file cannot be read.
+std::optional<double> attribute_of(const Path& field, const char* name);
 // Whether the file holds every value of a field by itself, with all its digits.
 bool is_whole_field(const Path& path);
 // Whether it does, and they are known not to be those of that save.

@@ -5,6 +5,7 @@
 #include "files/export/labels.hpp"
 #include "files/export/writers.hpp"
 #include "files/report/figures.hpp"
+#include "files/report/slices.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -83,7 +84,17 @@ void AverageFigures::add_picture(Json& figures) const {
   const double length = wanted_.keeps_x ? grid.lx : grid.lz;
   const double bottom = from_above ? grid.lz : grid.y_faces[wanted_.heights.begin];
   const double top = from_above ? 0 : grid.y_faces[wanted_.heights.end];
-  Json slice = shaded(pixels_, columns_, with_units("u", {1}, settings_));
+  std::vector<double> pixels = pixels_;
+  std::map<std::pair<Index, Index>, double> ground;
+  for (std::size_t n = 0; n < pixels.size(); ++n) {
+    const auto [j, k, i] = cells_[n];
+    const auto [under, is_new] = ground.try_emplace({k, i});
+    if (is_new)
+      under->second = ground_under(settings_, wanted_.keeps_z ? Range{k, k + 1} : grid.cells().z,
+                                   wanted_.keeps_x ? Range{i, i + 1} : grid.cells().x);
+    if (grid.y(j) < under->second) pixels[n] = std::nan("");
+  }
+  Json slice = shaded(pixels, columns_, with_units("u", {1}, settings_));
   slice["aspect"] = length / std::abs(top - bottom);
   const std::string where = from_above ? fmt::format(" at y = {:.3g} h", grid.y(cells_[0][0])) : "";
   figures.push_back({{"title", title_ + "mean streamwise velocity" + where},

@@ -65,12 +65,17 @@ void remove_unknown_curves(Json& figures) {
 
 Json shaded(const Values& values, std::size_t columns, std::string_view label) {
   constexpr int kLevels = 64;
-  const auto [low, high] = std::ranges::minmax(values);
+  Values known = values;
+  std::erase_if(known, [](double value) { return std::isnan(value); });
+  if (known.empty()) known.push_back(0);
+  const auto [low, high] = std::ranges::minmax(known);
   // A uniform flow would otherwise show its rounding errors.
   const double range = std::max({high - low, 1e-9 * std::abs(high), 1e-300});
   std::string pixels;
   for (const double value : values)
-    pixels += static_cast<char>('0' + std::lround((value - low) / range * (kLevels - 1)));
+    pixels += std::isnan(value)
+                  ? '#'
+                  : static_cast<char>('0' + std::lround((value - low) / range * (kLevels - 1)));
   return {{"columns", columns}, {"rows", values.size() / columns},
           {"levels", kLevels},  {"low", low},
           {"high", high},       {"pixels", pixels},

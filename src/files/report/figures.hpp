@@ -24,6 +24,7 @@ Json logarithmic(std::string_view label);
 Json figure(std::string_view title, const Json& x, const Json& y, const std::vector<Json>& series);
 
 // A picture of `values`, which run row by row from the top. `label` is its colour bar's.
+// NaN stands for solid ground.
 Json shaded(const std::vector<double>& values, std::size_t columns, std::string_view label);
 
 // Those whose values are all NaN, as withheld ones are, and each figure that had no others.

@@ -6,6 +6,7 @@
 #include "analysis/statistics/scalar_quantities.hpp"
 #include "analysis/statistics/walls.hpp"
 #include "analysis/statistics/withheld.hpp"
+#include "case/units.hpp"
 #include "files/export/writers.hpp"
 #include "files/report/profile_figures.hpp"
 #include "files/report/slices.hpp"
@@ -80,23 +81,28 @@ void add_profiles(const Statistics& statistics, const Case& settings, Json& figu
 // The numbers of the walls that a plain channel lacks, as in " The Nusselt number of heat is...".
 std::string about_walls(const Statistics& statistics, const Case& settings) {
   std::string text;
-  const auto add = [&](const std::string& words, const std::string& name) {
+  const auto add = [&](const std::string& words, const std::string& name, const char* unit = "") {
     const Quantity* quantity = statistics.find(name);
     if (quantity == nullptr || std::isnan(quantity->values[0])) return;
-    text += fmt::format(" {} is {:.4g} at the bottom", words, quantity->values[0]);
+    const auto at = [&](std::size_t wall) {
+      const bool has_error = wall < quantity->errors.size() && quantity->errors[wall] > 0;
+      return fmt::format("{:.4g}{}{}", quantity->values[wall],
+                         has_error ? fmt::format(" ± {:.2g}", quantity->errors[wall]) : "", unit);
+    };
+    text += fmt::format(" {} is {} at the bottom", words, at(0));
     text += settings.walls.open || std::isnan(quantity->values[1])
                 ? "."
-                : fmt::format(", and {:.4g} at the top.", quantity->values[1]);
+                : fmt::format(", and {} at the top.", at(1));
   };
   if (!statistics.symmetry().folds && statistics.has_wall_units()) add("Reτ", "walls/re_tau");
   add("The stress's veer in degrees", "walls/veer");
   add("The power spent on each unit of area", "walls/power");
   add("The roughness function", "walls/roughness_function");
-  add("The roughness length", "walls/roughness_length");
-  add("The Obukhov length", "walls/obukhov_length");
+  add("The roughness length", "walls/roughness_length", " h");
+  add("The Obukhov length", "walls/obukhov_length", " h");
   for (const ScalarSettings& scalar : settings.scalars)
     add("The Nusselt number of " + scalar.name, group_of(scalar) + "nusselt");
-  return text;
+  return text.find("±") == std::string::npos ? text : text + " Each ± there is one standard error.";
 }
 
 std::string note_on(const Statistics* statistics, const Case& settings) {
@@ -128,8 +134,8 @@ FlowFigures figures_of(const Case& settings, const StoredDataset* field,
     add_profiles(*statistics, settings, flow.others);
   }
   if (field == nullptr) return flow;
-  flow.side_view = side_view(*field, units_of(settings));
-  flow.others.push_back(top_view(*field, spectra_planes(settings).front(), units_of(settings)));
+  flow.side_view = side_view(*field, settings);
+  flow.others.push_back(top_view(*field, spectra_planes(settings).front(), settings));
   return flow;
 }
 

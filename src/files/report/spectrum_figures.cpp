@@ -4,6 +4,7 @@
 #include <numbers>
 
 #include "analysis/statistics/spectra.hpp"
+#include "case/ground.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -52,13 +53,17 @@ Json spectra_at(const Statistics& statistics, const Case& settings, Along axis, 
     return values;
   };
   std::vector<Json> series;
-  for (const char* name : {"uu", "vv", "ww", "pp"}) {
+  const Index j = spectra_planes(settings)[place];
+  const auto ground = ground_of(settings);
+  const bool cuts_ground = ground && ground->components[kU].open_share[j] < 1;
+  for (const std::string_view name : {"uu", "vv", "ww", "pp"}) {
+    if (cuts_ground && name == "pp") continue;  // the pressure there has no meaning
     const Quantity energy = statistics.in_wall_units(
         *statistics.find(fmt::format("spectra/{}/{}", name_of(axis), name)));
     series.push_back(
         curve(name, {k.begin() + 1, k.end()}, density(energy.values), density(energy.errors)));
   }
-  const double height = 1 - std::abs(settings.grid.y(spectra_planes(settings)[place]));
+  const double height = 1 - std::abs(settings.grid.y(j));
   Json spectra = figure(
       fmt::format("Spectra in {} at y⁺ = {:.0f}", name_of(axis), height * statistics.re_tau()),
       logarithmic(fmt::format("k{} h", name_of(axis))), logarithmic("E⁺ / h"), series);

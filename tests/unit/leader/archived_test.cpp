@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "case/snapshot_times.hpp"
 #include "leader/world.hpp"
@@ -49,6 +50,15 @@ TEST_F(ArchivedSince, IsGivenUpWithTheNewerRecords) {
   archive_the_first();
   restore();
   EXPECT_EQ(snapshots(), Json({20}));
+}
+
+// Expected to fail. Without a receipt, it cannot be told from what has moved to workers that are off.
+TEST_F(ArchivedSince, KnownIssueIsGivenUpThoughNoWorkerHasItsReceipt) {
+  archive_the_first();
+  world.replace_leader(1);
+  for (auto& [name, machine] : world.machines.all) machine.receipts.clear();
+  restore();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(snapshots(), Json({20})), "snapshots");
 }
 
 TEST_F(ArchivedSince, IsGivenUpOnceTheLastWorkerThatCouldHaveItHasCalled) {

@@ -9,8 +9,8 @@ const MOST_WORDS = 16; // of a search
 
 let user = null; // who is signed in, once the cluster has said
 let chosenJob = null;
-// Of the figures on show: their `job`, its `step` and `saved_step` in them, their `date`, when more
-// are `due`, any `failure`, and whether one `is_asking`.
+// Of the figures on show: their `job`, its `step` and `saved_step` in them, the `verdict` that it then
+// had, their `date`, when more are `due`, any `failure`, and whether one `is_asking`.
 let plotted = {};
 let origin = location.origin; // of the coordinator that is asked
 const failures = new Map(); // what each origin last said since all was well, the latest last
@@ -242,8 +242,11 @@ async function showPlots(status) {
   showAgeOfPlots(status);
   const own = plotted;
   const unchanged = own.step === step && own.saved_step === saved_step && !own.failure;
-  if (own.is_asking || unchanged || Date.now() < own.due) return;
-  own.is_asking = true;
+  // Their note repeats the verdict, which depends on the job's end.
+  const verdict = JSON.stringify([status.statistics?.verdict, status.end]);
+  if (own.verdict !== verdict) byId("plots").querySelector(":scope > p")?.remove();
+  if (own.is_asking || (own.verdict === verdict && (unchanged || Date.now() < own.due))) return;
+  Object.assign(own, { is_asking: true, verdict });
   const began = Date.now();
   try {
     const plots = await ask(`jobs/${encodeURIComponent(job)}/plots`, {}, PLOT_PATIENCE_MS);
@@ -305,10 +308,15 @@ function causeOf(failure) {
   return `no coordinator answers this browser; if they are down, start ${needed}${names.join(", ")}`;
 }
 
+function forgetUser() {
+  sessionStorage.removeItem("token");
+  document.querySelector("main").hidden = document.querySelector("nav").hidden = true;
+}
+
 // The links are for a browser that has accepted only this coordinator's certificate.
 function showFailure(failure) {
   const why = causeOf(failure);
-  if (failure.status === 401) sessionStorage.removeItem("token");
+  if (failure.status === 401) forgetUser();
   else if (!failure.behind) turnToNextCoordinator();
   const links = failure.status ? [] : otherOrigins().flatMap((other) =>
     [" ", element("a", { href: `${other}/${location.search}#${sessionStorage.token}` }, `Open ${other}`)]);
@@ -325,6 +333,7 @@ async function statusOf(job) {
 }
 
 const addressedJob = () => new URLSearchParams(location.search).get("job");
+const addressedPart = () => byId(location.hash.slice(1));
 
 async function showChosenJob() {
   const job = chosenJob;
@@ -363,7 +372,7 @@ async function refresh() {
 
 async function followAddress() {
   await refresh();
-  if (new URLSearchParams(location.search).has("job")) byId("job").scrollIntoView();
+  (addressedPart() ?? (addressedJob() === null ? null : byId("job")))?.scrollIntoView();
 }
 
 async function keepRefreshing() {
@@ -375,7 +384,7 @@ async function keepRefreshing() {
 }
 
 // A browser never sends the fragment, and it is taken out of the address at once.
-if (location.hash.length > 1) {
+if (location.hash.length > 1 && !addressedPart()) {
   sessionStorage.token = location.hash.slice(1);
   history.replaceState(null, "", location.pathname + location.search);
 }
@@ -396,5 +405,8 @@ document.querySelector("main").addEventListener("click", (event) => {
   history.pushState(null, "", event.target.href);
   followAddress();
 });
-addEventListener("popstate", followAddress);
+addEventListener("popstate", () => {
+  chosenJob = null; // unless the address names one, the queue chooses again
+  followAddress();
+});
 keepRefreshing();

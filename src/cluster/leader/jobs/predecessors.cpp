@@ -8,6 +8,7 @@
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/losses.hpp"
 #include "grid/start_grid.hpp"
+#include "stepping/history.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -22,13 +23,24 @@ bool has_finished(const Job& job) {
   return job.life().is(Phase::finished) && job.durable->progress.life.is(Phase::finished);
 }
 
+// That of the step which ended there, or else the longest that it can have been.
+double size_of_last_step(const DatasetHeader& save, const Case& settings) {
+  try {
+    return decode_history(save.scalars.at("simulation")).history.dt;
+  } catch (const std::exception&) {
+    return StepSize(settings).longest();  // a pack may bring any header
+  }
+}
+
 // That of the first step which reached that time.
 DatasetId snapshot_at(Cluster& cluster, const Job& parent, double time) {
-  const double longest_step = StepSize(parent.spec().settings).longest();
   std::string times;
   for (const DatasetId& snapshot : kept_datasets(cluster, parent.id, DatasetKind::save)) {
-    const double own = cluster.datasets.at(snapshot).next.manifest.header.field.time;
-    if (with_rounding(own) >= time && own <= time + longest_step) return snapshot;
+    const DatasetHeader& header = cluster.datasets.at(snapshot).next.manifest.header;
+    const double own = header.field.time;
+    const double before = own - size_of_last_step(header, parent.spec().settings);
+    if (with_rounding(own) >= time && (snapshot.step <= Step(1) || with_rounding(before) < time))
+      return snapshot;
     times += fmt::format("{} {:.6g}", times.empty() ? "; it has them at" : ",", own);
   }
   fail<BadInput>("job {} has no snapshot at time {}{:.300}", parent.id, time, times);

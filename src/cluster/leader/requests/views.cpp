@@ -231,6 +231,7 @@ int prominence_of(const JobRecord& record, const std::string& first_user) {
 Json position_view(const Job& job) {
   const Progress& progress = job.durable->progress;
   return {{"state", progress.life.shown_state()},
+          {"submitted", job.durable->spec->submitted},
           {"step", job.log.durable()},
           {"saved_step", saved_row_of(*job.durable).step}};
 }

@@ -5,6 +5,7 @@ const drawPlots = (() => {
   const COLOURS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#888888"];
   const SHADES = [[8, 29, 88], [34, 94, 168], [65, 182, 196], [237, 248, 217], [253, 174, 97],
                   [215, 48, 39]];
+  const GROUND = [110, 110, 110];
   const LETTER_WIDTH = 7;
   const MARGIN = {left: 66, right: 16, top: 9, bottom: 44};
   const SMALL_TEXT = "14px";
@@ -59,7 +60,7 @@ const drawPlots = (() => {
     low -= room;
     high += room;
     const most = Math.min(Math.max(Math.abs(end - start) / 38, 2), 9);
-    const ticks = (axis.log ? logarithmicTicks : linearTicks)(low, high, most);
+    const ticks = (axis.log ? logarithmicTicks : linearTicks)(low, high, most, axis.whole ? 1 : 0);
     const place = (value) => start + (flatten(value) - low) / (high - low) * (end - start);
     return {ticks, place};
   }
@@ -117,8 +118,14 @@ const drawPlots = (() => {
     const places = figure.series.flatMap((series) => series.x);
     // A floor comes into view only where the curves come near it.
     const heights = figure.series.flatMap((series) => series.floor ? [] : series.y);
+    for (const {y, error} of figure.series.filter((series) => series.dots && series.error)) {
+      heights.push(...y.flatMap((value, n) => value === null ? [] : [value - 2 * error[n], value + 2 * error[n]]));
+    }
+    // Such dots stand for things that are numbered.
+    const whole = figure.series.every((series) => series.dots && series.x.every(Number.isInteger));
+    if (whole) places.push(Math.min(...places) - 0.5, Math.max(...places) + 0.5);
     if (figure.equal_scales) equalise([places, right - left], [heights, bottom - top]);
-    const x = scaleOf(figure.x, places, left, right, figure.equal_scales ? 0.06 : 0);
+    const x = scaleOf({...figure.x, whole}, places, left, right, figure.equal_scales ? 0.06 : 0);
     const y = scaleOf(figure.y, heights, bottom, top, 0.06);
     drawAxes(chart, frame, figure, x, y);
     // An inner picture clips what it holds.
@@ -134,7 +141,14 @@ const drawPlots = (() => {
         const shown = series.y[n] !== null && drawable(figure.x, along) && drawable(figure.y, value);
         return shown ? [`${x.place(along).toFixed(1)},${y.place(value).toFixed(1)}`] : [];
       });
-      if (series.error) {
+      if (series.error && series.dots) {
+        series.x.forEach((along, n) => {
+          if (series.y[n] === null || !drawable(figure.x, along)) return;
+          const [y1, y2] = [2, -2].map((errors) => series.y[n] + errors * series.error[n])
+              .map((end) => drawable(figure.y, end) ? y.place(end) : bottom);
+          svg(inside, "line", {x1: x.place(along), x2: x.place(along), y1, y2, stroke: colour});
+        });
+      } else if (series.error) {
         svg(inside, "polygon", {points: [...points(2), ...points(-2).reverse()].join(" "),
                                 fill: colour, opacity: 0.25});
       }
@@ -161,18 +175,20 @@ const drawPlots = (() => {
     return SHADES[below].map((part, n) => part + (SHADES[below + 1][n] - part) * (position - below));
   }
 
-  // Each character of `pixels` is a level, counted from "0". The first row is the top.
+  // Each character of `pixels` is a level, counted from "0", or "#" for solid ground. The first row
+  // is the top.
   function paint(canvas, {columns, rows, levels, pixels}) {
     Object.assign(canvas, {width: columns, height: rows});
     const image = new ImageData(columns, rows);
     for (let n = 0; n < pixels.length; ++n) {
-      image.data.set([...shade((pixels.charCodeAt(n) - 48) / (levels - 1)), 255], 4 * n);
+      const colour = pixels[n] === "#" ? GROUND : shade((pixels.charCodeAt(n) - 48) / (levels - 1));
+      image.data.set([...colour, 255], 4 * n);
     }
     canvas.getContext("2d").putImageData(image, 0, 0);
     return canvas;
   }
 
-  function drawKey(box, {low, high, label}) {
+  function drawKey(box, {low, high, label, pixels}) {
     const key = html(box, "div", {display: "flex", gap: "8px", justifyContent: "center",
                                   alignItems: "center", fontSize: SMALL_TEXT});
     const gradient = SHADES.map((parts) => `rgb(${parts})`).join();
@@ -181,6 +197,7 @@ const drawPlots = (() => {
                        background: `linear-gradient(to right, ${gradient})`});
     html(key, "span", {}, numberText(high, 3));
     html(box, "div", {textAlign: "center", fontSize: SMALL_TEXT}, label).className = "key";
+    if (pixels.includes("#")) html(box, "div", {textAlign: "center", fontSize: SMALL_TEXT}, "Grey is solid ground");
   }
 
   // The picture fills the axes, each of which gives its `range`, from the left or from the bottom.
