@@ -59,7 +59,7 @@ class Cluster:
         return hash(self._place())
 
     def _place(self) -> str:
-        return os.path.realpath(self.folder or os.environ.get("MILLRACE_CLUSTER", ""))
+        return os.path.realpath(self.folder or os.environ.get("MILLRACE_CLUSTER") or "")
 
     def submit(
         self,

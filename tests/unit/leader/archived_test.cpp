@@ -52,7 +52,8 @@ TEST_F(ArchivedSince, IsGivenUpWithTheNewerRecords) {
   EXPECT_EQ(snapshots(), Json({20}));
 }
 
-// Expected to fail. Without a receipt, it cannot be told from what has moved to workers that are off.
+// Expected to fail. Without a receipt, it cannot be told from what has moved to workers that are
+// off.
 TEST_F(ArchivedSince, KnownIssueIsGivenUpThoughNoWorkerHasItsReceipt) {
   archive_the_first();
   world.replace_leader(1);
