@@ -29,6 +29,13 @@ class KeptCopies : public WeakSaves {
       if (datasets.front().id.step.value == step) target_.damaged.insert(datasets.front().id);
   }
 
+  leader::KeptRecord record() { return progress_of(world_.store, job_)->kept; }
+  void name_target(const KeptPlace& place) { world_.ask("keep", "", {{"place", place}}); }
+  Json tell_of_save(const Generation& generation, Json verdict) {
+    verdict.update({{"place", generation.place}, {"dataset", generation.save}});
+    return world_.ask("keep_scrub", "", verdict).body;
+  }
+
   Index stored(DatasetKind kind) const {
     return std::ranges::count(world_.store.manifests, kind,
                               [](auto& each) { return each.second.id.kind; });
@@ -244,6 +251,19 @@ TEST_F(KeptCopies, RecordsStayFewWhileTheTargetIsDownAndAreAllKeptOnceItIsBack) 
   expect_whole();
 }
 
+TEST_F(KeptCopies, NoJoinSpansRecordsWhoseManifestIsLost) {
+  start_saving_often();
+  const DatasetId lost = *std::ranges::find_if(world_.store.kept, [](const DatasetId& id) {
+    return id.kind == DatasetKind::records && id.step == Step(14);
+  });
+  world_.store.state.files.erase(leader::dataset_key(lost));
+  world_.store.state.lost.insert(leader::dataset_key(lost));
+  world_.replace_leader(0);
+  world_.run_for(200);
+  for (const DatasetId& id : world_.store.kept)
+    EXPECT_FALSE(term_that_joins(id) && id.step > lost.step);
+}
+
 TEST_F(KeptCopies, RecordsThatTheTargetHasStayAsItHasThemHoweverLongItIsDown) {
   start_saving_often();
   await_copy_of(100);
@@ -284,6 +304,132 @@ TEST_F(KeptCopies, NoGenerationRemovesJoinedRecordsThatAreJustReplacingTheirPart
   });
   world_.run_for(400);
   EXPECT_GE(joined.size(), 10);
+}
+
+TEST_F(KeptCopies, ACopyOfTheClusterBeginsAPlaceOfItsOwn) {
+  start();
+  await_copy_of(200);
+  pause();
+  world_.run_for(10);
+  const auto before = target_.generations;
+  const std::string original = record().place;
+  world_.records = leader::Records::copied;
+  world_.replace_leader(1);
+  world_.run_for(20);
+  EXPECT_NE(status()["kept"]["place"], original);
+  EXPECT_THAT(generations(), testing::ElementsAre(saved()));
+  world_.ask("resume", job_);
+  world_.run_for(200);
+  for (const auto& [name, datasets] : before) EXPECT_TRUE(target_.generations.contains(name));
+}
+
+TEST_F(KeptCopies, RecordsThatMayBeOldHaveEachPlaceLookedAt) {
+  start(small_case(1, 40));
+  await_copy_of(40);
+  const Index before = target_.copies;
+  world_.records = leader::Records::maybe_old;
+  world_.replace_leader(1);
+  world_.run_for(200);
+  EXPECT_EQ(target_.copies, before + 1);
+}
+
+TEST_F(KeptCopies, AGenerationThatCannotBeReadGivesWayToTheOneBefore) {
+  start(with_output(300));
+  await_copy_of(300);
+  const auto before = results();
+  target_.unreadable = {record().generations.back().save};
+  target_.denies_until = world_.now + 200;  // so that both have failed
+  replace_all_disks();
+  world_.run_for(300);
+  expect_whole();
+  EXPECT_EQ(results(), before);
+}
+
+TEST_F(KeptCopies, AnAbsentTargetGivesWayToAFallback) {
+  start();
+  stop_others();
+  await_copy_of(200);
+  target_.denies_until = kForEver;
+  lose_own_disk();
+  start_others();
+  await_a_new_save(300);
+}
+
+TEST_F(KeptCopies, AFormerTargetIsReadWithItsOwnKeys) {
+  name_target({"s3://old", {1}});
+  start(small_case(1, 40));
+  await_copy_of(40);
+  replace_all_disks();
+  world_.run_for(5);
+  name_target({"/next"});
+  name_target({"s3://new", {2}});
+  world_.watchers.emplace_back([&](bool) {
+    for (const auto& errand : world_.leader().errands())
+      EXPECT_EQ(errand->place.secrets.at(0), errand->place.address.starts_with("s3://old") ? 1 : 2);
+  });
+  world_.run_for(100);
+  EXPECT_EQ(protection(), 3);
+  EXPECT_THAT(record().generations.back().place, HasSubstr("s3://new/"));
+}
+
+TEST_F(KeptCopies, WithNoTargetAJobThatHasLostItsSaveIsToldOfItsCopy) {
+  start(small_case(1, 40));
+  await_copy_of(40);
+  world_.ask("keep", "", {{"off", true}});
+  replace_all_disks();
+  world_.run_for(60);
+  EXPECT_THAT(warnings(), HasSubstr("`millrace unpack /kept/job-1-ada-"));
+}
+
+TEST_F(KeptCopies, ACopyGoesOnWithRenewedKeys) {
+  name_target({"s3://bucket", {0}});
+  target_.seconds = 100;
+  start();
+  for (std::uint8_t key = 1; key < 5; ++key) {
+    world_.run_for(30);
+    name_target({"s3://bucket", {key}});
+    for (const auto& errand : world_.leader().errands())
+      EXPECT_EQ(errand->place.secrets.at(0), key);
+  }
+  EXPECT_GT(kept(), 0);
+}
+
+TEST_F(KeptCopies, AFullDiskThatHasNothingOfItsSaveDoesNotEndACopy) {
+  const JobId other = world_.submit(small_case(1, kEndless));
+  world_.run_until(other, "running", 10);
+  leave_room(world_.machine(0), 0);
+  world_.run_for(5);
+  target_.seconds = 40;
+  start();
+  await_copy_of(1);
+}
+
+TEST_F(KeptCopies, ASaveThatWasNotReadBackStaysAndWarnsUntilThereIsAVerdict) {
+  start(small_case(1, 300));
+  await_copy_of(300);
+  const Generation older = record().generations.front();
+  for (const char* verdict : {"is_sound", "damage"}) {
+    tell_of_save(older, {{"unread", "Input/output error"}});
+    const Index copies = target_.copies;
+    world_.run_for(200);
+    EXPECT_THAT(warnings(), HasSubstr("could not be read back"));
+    EXPECT_THAT(target_.copies - copies, testing::AnyOf(3, 4));
+    EXPECT_EQ(generations().size(), 2);
+    tell_of_save(older, {{verdict, "so it is"}});
+    world_.run_for(10);
+    EXPECT_EQ(warnings(), "[]");
+  }
+  EXPECT_EQ(record().generations.size(), 1);
+}
+
+TEST_F(KeptCopies, ReadingAllDatasetsBackIsPacedToFitInARound) {
+  start_saving_often();
+  await_copy_of(2);
+  target_.denies_until = kForEver;
+  most_datasets_until(400);
+  const Json how = tell_of_save(record().generations.back(), Json::object());
+  EXPECT_LT(how.at("seconds").get<double>() * static_cast<double>(stored(DatasetKind::records)),
+            24 * 60);
 }
 
 class KeptCopiesUnderFaults : public KeptCopies, public testing::WithParamInterface<int> {};
