@@ -1,4 +1,6 @@
 // When jobs are copied outside the cluster, and how they go on from those copies.
+#include <gtest/gtest-spi.h>
+
 #include "leader/target_model.hpp"
 #include "leader/weak_saves.hpp"
 
@@ -249,6 +251,21 @@ TEST_F(KeptCopies, RecordsStayFewWhileTheTargetIsDownAndAreAllKeptOnceItIsBack) 
   replace_all_disks();
   world_.run_until(job_, "finished", 1000);
   expect_whole();
+}
+
+TEST_F(KeptCopies, KnownIssueRecordsThatWereJoinedWhileTheTargetWasDownAreNotComputedAgain) {
+  start_saving_often(1000);
+  await_copy_of(2);
+  target_.denies_until = kForEver;
+  world_.run_until(job_, "finished", 1000);
+  replace_all_disks();
+  target_.denies_until = 0;
+  world_.run_for(2000);
+  EXPECT_EQ(protection(), 3);
+  const auto lost = std::ranges::count_if(world_.store.manifests, [&](const auto& each) {
+    return !world_.machines.is_whole(each.second);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
 }
 
 TEST_F(KeptCopies, NoJoinSpansRecordsWhoseManifestIsLost) {
