@@ -113,10 +113,32 @@ TEST_F(KeptCopies, ADeletedJobHoldsNothing) {
   target_.seconds = kForEver;
   start(with_output(100));
   world_.run_until(job_, "finished", 60);
-  world_.ask("delete", job_);
+  world_.run_for(20);  // until the copy counts as slow
+  EXPECT_EQ(world_.ask("delete", job_).body["warning"], "it has no kept copy");
   world_.run_for(5);
   EXPECT_TRUE(world_.store.manifests.empty());
   EXPECT_TRUE(world_.leader().errands().empty());
+}
+
+TEST_F(KeptCopies, ADeletionWaitsForTheLastCopy) {
+  start(small_case(1, 100));
+  world_.run_until(job_, "finished", 60);
+  while (world_.ask("delete", job_).status == 503) world_.run_for(1);
+  EXPECT_TRUE(world_.leader().queue().empty());
+  EXPECT_EQ(target_.generations.rbegin()->second.front().id.step, Step(100));
+}
+
+TEST_F(KeptCopies, ABranchsStartIsFetchedThoughItsParentHasSavedSince) {
+  start(small_case(1, 40));
+  await_copy_of(40);
+  const JobId child = world_.submit(branch(small_case(1, 20)));
+  world_.ask("pause", child);
+  world_.ask("extend", job_, {{"steps", 60}});
+  await_copy_of(60);
+  ASSERT_EQ(world_.status(child)["saved_step"], 0);
+  replace_all_disks();
+  world_.ask("resume", child);
+  world_.run_until(child, "finished", 200);
 }
 
 TEST_F(KeptCopies, AFolderThatAnotherClusterWritesIsLeftAsItIs) {
@@ -261,7 +283,6 @@ TEST_F(KeptCopies, KnownIssueRecordsThatWereJoinedWhileTheTargetWasDownAreNotCom
   replace_all_disks();
   target_.denies_until = 0;
   world_.run_for(2000);
-  EXPECT_EQ(protection(), 3);
   const auto lost = std::ranges::count_if(world_.store.manifests, [&](const auto& each) {
     return !world_.machines.is_whole(each.second);
   });

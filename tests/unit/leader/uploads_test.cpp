@@ -278,6 +278,15 @@ TEST_F(Unpacking, ItsSaveIsNoSnapshotThoughABusyLeaderCrashesAsItEnds) {
   }
 }
 
+TEST_F(Unpacking, ItsEndDoesNotTakeTheNumberOfAnEventThatTheHookStillHas) {
+  run_part(1);
+  run_part(2);
+  world.run_for(2);
+  const auto events = progress_of(world.store, job)->unannounced;
+  ASSERT_EQ(events.size(), 2);
+  EXPECT_LT(events[0].number, events[1].number);
+}
+
 TEST_F(Unpacking, APartThatWasLostIsNamedAndCanBeSentAgain) {
   run_part(1);
   replace_disks({0, 6});

@@ -36,6 +36,10 @@ std::optional<std::string> why_not_fetched(const Cluster& cluster, const Job& jo
       shown.back()->place);
 }
 
+bool is_slow(const Cluster& cluster, const RunningCopy& copy) {
+  return cluster.now - copy.began > std::max(cluster.ledger.keep->every / 2, kLeastSlowSeconds);
+}
+
 }  // namespace
 
 std::optional<KeptPlace> way_to(const Cluster& cluster, const std::string& place) {
@@ -113,6 +117,21 @@ bool joins_wait_for_target(const Cluster& cluster, const Job& job) {
   return cluster.ledger.keep && uncopied_records(cluster, job) <= 2 * kMostUncopiedRecords;
 }
 
+bool lacks_last_copy(const Cluster& cluster, const Job& job) {
+  if (!cluster.ledger.keep || job.life().is_active() || !job.progress().save) return false;
+  const std::vector<const Generation*> shown = shown_generations(job);
+  return shown.empty() || shown.back()->save != job.progress().save;
+}
+
+bool awaits_last_copy(const Cluster& cluster, const Job& job) {
+  if (!lacks_last_copy(cluster, job) || job.spec().is_placeholder() || !job.next.attempt)
+    return false;
+  const Dataset* const save = find(cluster.datasets, *job.progress().save);
+  const RunningCopy* const copy = find(cluster.copying, job.id);
+  return save != nullptr && !is_unreadable(*save) && job.keeping.copies.failures == 0 &&
+         (copy == nullptr || !is_slow(cluster, *copy));
+}
+
 Json kept_view(const Cluster& cluster, const Job& job) {
   const std::vector<const Generation*> shown = shown_generations(job);
   if (shown.empty()) return {};
@@ -138,8 +157,7 @@ std::optional<std::string> kept_trouble(const Cluster& cluster, const Job& job) 
   if (!keeping.unread.empty())
     return "its kept copy could not be read back: " + keeping.unread.begin()->second;
   if (const RunningCopy* const copy = find(cluster.copying, job.id);
-      copy &&
-      cluster.now - copy->began > std::max(cluster.ledger.keep->every / 2, kLeastSlowSeconds))
+      copy && is_slow(cluster, *copy))
     return fmt::format("its kept copy is slow to write: that of step {} has taken {:.0f} s so far",
                        copy->generation.save.step, cluster.now - copy->began);
   const std::vector<Generation>& generations = job.durable->progress.kept.generations;

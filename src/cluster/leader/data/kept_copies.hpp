@@ -33,6 +33,11 @@ Index uncopied_records(const Cluster& cluster, const Job& job);
 // False with no target, or if it has fallen so far behind that the datasets would swamp the leader.
 bool joins_wait_for_target(const Cluster& cluster, const Job& job);
 
+// Whether the cluster keeps copies, and has none of the last save of this job, which has stopped.
+bool lacks_last_copy(const Cluster& cluster, const Job& job);
+// Moreover, nothing is known to keep that copy from being made soon.
+bool awaits_last_copy(const Cluster& cluster, const Job& job);
+
 // For a job's status. Null if it has no copy that is thought to be sound.
 Json kept_view(const Cluster& cluster, const Job& job);
 

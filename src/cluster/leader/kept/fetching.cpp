@@ -36,13 +36,15 @@ bool has_every_slab(const Cluster& cluster, const Manifest& plan) {
   });
 }
 
-// A dataset that the job still has is mended under its own id. An earlier save's id is dead, and
-// workers delete whatever has it, so that save comes back as an upload.
+// A dataset that the job or a branch still needs is mended under its own id. An earlier save's id
+// is dead, and workers delete whatever has it, so that save comes back as an upload.
 void begin_repair(Cluster& cluster, Job& job, const DatasetId& id) {
   const Generation* const generation = generation_with(cluster, job, id);
   if (generation == nullptr) return;
   const Dataset* const dataset = find_committed(cluster, id);
-  const bool is_own = dataset != nullptr && (dataset->next.kept || job.progress().save == id);
+  const bool is_own =
+      dataset != nullptr && (dataset->next.kept || job.progress().save == id ||
+                             std::ranges::count(output_of(cluster, job), dataset) > 0);
   begin_fetch(cluster, id, way_to(cluster, generation->place).value(),
               {id, is_own ? "" : generation->index});
 }

@@ -1,6 +1,7 @@
 #include "cluster/leader/requests/requests.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/kept_copies.hpp"
 #include "cluster/leader/data/removal.hpp"
 #include "cluster/leader/jobs/announcements.hpp"
 #include "cluster/leader/machines/drain_causes.hpp"
@@ -94,6 +95,22 @@ bool is_repeated_deletion(const Cluster& cluster, const Request& request) {
   return has_mark(cluster.ledger.deletions, mark_by_id(request));
 }
 
+// Its place stays, so that should have its last save. But no fault of the target may keep its room.
+Answer delete_job(Cluster& cluster, Job& job, const Request& request) {
+  if (awaits_last_copy(cluster, job))
+    throw Rejection(503, fmt::format("the last kept copy of job {} is being written", job.id));
+  Json view = deleted_view(job.id);
+  if (lacks_last_copy(cluster, job)) {
+    const Json kept = kept_view(cluster, job);
+    view["warning"] = kept.is_null()
+                          ? "it has no kept copy"
+                          : fmt::format("its kept copy ends at step {}, and not {}",
+                                        kept.at("step").get<Step>(), job.progress().saved());
+  }
+  carry_out(cluster, job, request);
+  return answer(std::move(view));
+}
+
 Answer dispatch(Cluster& cluster, const Request& request) {
   const std::string& action = request.action;
   if (is_repeated_deletion(cluster, request)) return answer(deleted_view(request.target));
@@ -101,6 +118,7 @@ Answer dispatch(Cluster& cluster, const Request& request) {
     Job& job = find_job(cluster, request.target);
     if (job.spec().user != request.user && !request.administrator)
       throw Rejection(403, fmt::format("job {} belongs to {}", job.id, job.spec().user));
+    if (action == "delete") return delete_job(cluster, job, request);
     carry_out(cluster, job, request);
     return status_when_durable(cluster, job);
   }

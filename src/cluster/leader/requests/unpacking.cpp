@@ -177,6 +177,9 @@ bool finish(Cluster& cluster, Job& job, const Request& request) {
   spec.request_id = job.spec().request_id;
   spec.request_terms = job.spec().request_terms;
   record.spec = std::make_shared<const JobSpec>(std::move(spec));
+  // These are of this cluster's dealings with the job, and not the pack's.
+  progress.unannounced = std::move(job.progress().unannounced);
+  progress.orders = std::move(job.progress().orders);
   job.next = std::move(record);
   if (is_complete(cluster, job)) halt(cluster, job, Phase::finished, reason_for_finish(job));
   cluster.touch(job.id);
