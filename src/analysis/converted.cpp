@@ -8,6 +8,7 @@
 #include "base/portable_math.hpp"
 #include "case/scales.hpp"
 #include "grid/resampling.hpp"
+#include "grid/start_grid.hpp"
 #include "physics/band.hpp"
 
 namespace millrace::inline analysis {
@@ -37,12 +38,19 @@ class Move {
   Cubic cubic_;
 };
 
+// A whole number of cells stays one, despite the division's rounding.
+double in_cells(double shift, double cell) {
+  const double whole = std::round(shift / cell);
+  return std::abs(shift / cell - whole) <= kPositionRounding * std::abs(whole) ? whole
+                                                                               : shift / cell;
+}
+
 Move move_in_x(const Conversion& conversion, const Grid& grid, bool on_faces) {
-  return {conversion.is_reversed(), on_faces, conversion.shift / grid.dx()};
+  return {conversion.is_reversed(), on_faces, in_cells(conversion.shift, grid.dx())};
 }
 
 Move move_in_z(const Conversion& conversion, const Grid& grid, bool on_faces) {
-  return {conversion.is_reversed(), on_faces, conversion.shift_in_z / grid.dz()};
+  return {conversion.is_reversed(), on_faces, in_cells(conversion.shift_in_z, grid.dz())};
 }
 
 using Complex = std::complex<double>;

@@ -184,15 +184,13 @@ void exchange_layers(StokesLayer before, StokesLayer after, const Case& child,
   conversion.stokes_layers.insert(conversion.stokes_layers.end(), {before, after});
 }
 
-// Wakes must stay behind their turbines, and a hill's flow over it, wherever the stored cells
-// began. Returns whether that settles the shift along x.
-bool keep_in_place(const Case& parent, InPlane first, const Case& child, Conversion& conversion) {
-  const terms::Traits before = terms::traits_of(parent), after = terms::traits_of(child);
-  if (before.tied_in_z && after.tied_in_z)
-    conversion.shift_in_z = -std::remainder(first[1], parent.grid.lz);
-  if (!before.tied_in_x || !after.tied_in_x) return false;
-  conversion.shift = -std::remainder(first[0], parent.grid.lx);
-  return true;
+// That brings a stored axis, whose first cell begins at `first`, to the walls' frame. Unless
+// something stands in the flow, whole cells are near enough, and need no interpolation.
+double shift_into_place(double first, double length, double cell, bool is_tied) {
+  const double shift = -std::remainder(first, length);
+  // Nodes that count from 0 put the first cell half a cell before it, and stay where they are.
+  constexpr double kUnderHalf = 0.45;
+  return is_tied ? shift : cell * std::trunc(shift / cell + std::copysign(kUnderHalf, shift));
 }
 
 bool walls_oscillate_alike(const Case& parent, const Case& child) {
@@ -205,7 +203,14 @@ bool walls_oscillate_alike(const Case& parent, const Case& child) {
 // move. Walls that move as a whole offer no such place. Failing that, the layers are exchanged.
 void meet_place_and_walls(const Case& parent, double time, InPlane first, const Case& child,
                           Conversion& conversion) {
-  const bool is_tied = keep_in_place(parent, first, child, conversion);
+  const terms::Traits traits = terms::traits_of(parent);
+  const Grid& grid = parent.grid;
+  const bool is_tied = traits.tied_in_x;
+  // A flow that millrace began is alike at every x, but a stored start may have held a wake or a
+  // spot.
+  if (is_tied || parent.initial.is_stored())
+    conversion.shift = shift_into_place(first[0], grid.lx, grid.dx(), is_tied);
+  conversion.shift_in_z = shift_into_place(first[1], grid.lz, grid.dz(), traits.tied_in_z);
   if (!walls_oscillate_alike(parent, child)) return;
   const StokesLayer before = layer_of_walls(parent, time), after = layer_of_walls(child, 0);
   if (is_tied || !has_wall_wave(parent)) return exchange_layers(before, after, child, conversion);
@@ -244,9 +249,13 @@ Conversion conversion_between(const Case& parent, double time, double first_x, c
   return conversion;
 }
 
-Conversion conversion_of_foreign(double first_x, double first_z, const Case& child) {
-  Conversion conversion;
-  if (!keep_in_place(child, {first_x, first_z}, child, conversion) && has_wall_wave(child)) {
+Conversion conversion_of_foreign(const Grid& from, double first_x, double first_z,
+                                 const Case& child) {
+  const terms::Traits traits = terms::traits_of(child);
+  Conversion conversion{
+      .shift = shift_into_place(first_x, from.lx, from.dx(), traits.tied_in_x),
+      .shift_in_z = shift_into_place(first_z, from.lz, from.dz(), traits.tied_in_z)};
+  if (!traits.tied_in_x && has_wall_wave(child)) {
     const double wavenumber = child.walls.oscillation->wavenumber;
     conversion.shift = shift_onto_wave(-wavenumber * first_x, wavenumber);
   }

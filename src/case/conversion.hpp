@@ -40,7 +40,8 @@ Conversion conversion_between(const Case& parent, double time, double first_x, c
                               double first_z = 0);
 
 // For a field of which nothing else is known. It is taken to be of the child's own time 0.
-Conversion conversion_of_foreign(double first_x, double first_z, const Case& child);
+Conversion conversion_of_foreign(const Grid& from, double first_x, double first_z,
+                                 const Case& child);
 
 std::vector<std::string> scalar_names(const Case& settings);
 

@@ -235,3 +235,20 @@ def test_a_foreign_field_over_ground_lies_where_its_coordinates_say(case, tmp_pa
         file["u"].dims[1].label = "northing"
     assert "lies along northing" in millrace(
         "run", tmp_path / "case.toml", "--out", tmp_path / "named", status=2).stderr
+
+
+def test_a_plume_stays_in_its_place_once_its_source_is_gone(case, tmp_path):
+    def peak(name, **tables):
+        millrace("run", case(**{**LAMINAR, **tables}, grid=GRID, scalars=[{"name": "c"}]),
+                 "--out", tmp_path / name)
+        with h5py.File(tmp_path / name / "final.h5") as file:
+            return file["x"][file["c"][12, 0].argmax()] % (2 * np.pi)
+
+    def after(name):
+        return {"kind": "file", "path": f"{name}/final.h5"}
+
+    source = {"path": write(tmp_path / "a.h5", source=np.eye(32)[8:9])}
+    fed = peak("fed", forces=[source], time=SOME_STEPS)
+    assert peak("first", initial=after("fed"), time=ONE_STEP) == pytest.approx(fed, abs=0.2)
+    left = peak("left", initial=after("fed"), time=SOME_STEPS)
+    assert peak("second", initial=after("left"), time=ONE_STEP) == pytest.approx(left, abs=0.11)

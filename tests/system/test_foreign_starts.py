@@ -371,3 +371,31 @@ def test_a_short_branch_is_extended_past_its_files_start_time(turbulent, case, t
     for end in 0.2, 0.8:
         millrace("run", path, "--out", tmp_path / "out", "--set=initial.kind=file",
                  f"--set=initial.path={tmp_path / 'start'}", f"--set=time.end_time={end}")
+
+
+@pytest.mark.parametrize("name, frame", [("u", 0.5), ("u", 0.2), ("w", 0.2)])
+@pytest.mark.parametrize("flow", [{"bulk_velocity": 1.0}, {"pressure_gradient": 0.005}])
+def test_a_field_in_a_moving_frame_is_refused(start, tmp_path, name, frame, flow):
+    tables = {"grid": {**GRID, "stretch": 2.0}, "flow": {"viscosity": 1e-3, **flow}}
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
+                         time={"steps": 2})
+    before[name] -= frame
+    write_field(tmp_path / "start", {each: before[each] for each in "uvw"})
+    assert f"the mean of {name} misses the walls' velocity" in start(2, **tables)
+
+
+@pytest.mark.parametrize("is_stated", [True, False])
+def test_a_velocity_at_the_cells_centres_is_refused(start, tmp_path, is_stated):
+    rolls = final_field(tmp_path / "parent", grid=GRID, time={"steps": 2})
+    field = xr.Dataset({"v": (AXES["v"].split(), rolls["v"])} | {
+        name: (["y", "z", "x"], (rolls[name] + np.roll(rolls[name], -1, axis)) / 2)
+        for name, axis in (("u", 2), ("w", 1))},
+        coords={axis: rolls[axis] for axis in "xz" if is_stated})
+    field.to_netcdf(tmp_path / "start", engine="h5netcdf")
+    assert "u and w at the cells' centres" in start(2)
+
+
+def test_a_field_in_a_plain_channel_keeps_its_origin(turbulent, start, tmp_path):
+    cells = np.arange(16) + 0.5
+    write_field(tmp_path / "start", arrays(turbulent) | {"x": cells / 4 - 2, "z": cells / 8 + 0.25})
+    assert np.abs(start()["theta"] - np.roll(turbulent["theta"], (2, -8), (1, 2))).max() < 1e-6

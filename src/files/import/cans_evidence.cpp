@@ -150,6 +150,38 @@ Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> 
       cause, in_input ? "" : ", or add its run's input.nml, whose ng must be the field's");
 }
 
+void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, const Case& settings) {
+  if (settings.initial.scale == 1.0 || settings.flow.viscosity == 0) return;
+  const double scale = settings.initial.scale.value_or(1);
+  const ShownWalls along_x = shown_walls(grid, mean, settings);
+  const auto refuse_if = [&](bool is_shown, int axis, double offset) {
+    if (is_shown && std::abs(offset) > along_x.tolerance &&
+        std::abs(offset) <= kFastestFrame * range_of(grid, mean))
+      fail(
+          "the mean of {0} misses the walls' velocity by {1:.3g}, so it may be in a moving frame. "
+          "Add the frame's velocity to {0}; if it is meant, set initial.scale = 1",
+          "uw"[axis], offset);
+  };
+  // The mean of both walls', in the plane n from each, less their own.
+  const auto slip = [&](Index n, int axis) {
+    return (mean(n)[axis] + mean(settings.walls.open ? n : grid.ny() - 1 - n)[axis]) / 2 -
+           mean_wall_velocity(settings)[axis] / scale;
+  };
+  const double offset = along_x.velocity - mean_wall_velocity(settings)[0] / scale;
+  // Unless it is an Ekman layer, a coarse profile stops short of its wall, but never runs past it.
+  const bool is_unturned = settings.flow.rotation[1] == 0;
+  const bool runs_past =
+      is_unturned && offset * slip(0, 0) > 0 && slip(0, 0) * (slip(1, 0) - slip(0, 0)) < 0;
+  refuse_if(!settings.initial.wall_velocity &&
+                (runs_past || (along_x.is_sure && std::abs(offset) > along_x.miss)),
+            0, offset);
+  // Even a log law rises by more than this from its first cell to its second.
+  constexpr double kLevel = 0.1;
+  refuse_if(is_unturned && !settings.walls.oscillation &&
+                std::abs(slip(1, 1) - slip(0, 1)) < kLevel * std::abs(slip(0, 1)),
+            1, slip(0, 1));
+}
+
 // A field's veer is no guide to its hand: a young flow, or one on coarse cells, veers either way.
 bool has_a_hand(const Grid& grid, const MeanOfPlane& mean, const Case& settings) {
   const auto& rotation = settings.flow.rotation;

@@ -1,4 +1,4 @@
-// What CaNS's restart files do not record, as far as their values show it.
+// What CaNS's restart files, or another program's, do not record, as far as their values show it.
 #pragma once
 
 #include <functional>
@@ -21,6 +21,10 @@ struct Frame {
 // the input.
 Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> in_input,
                const Case& settings);
+
+// For any program's field, once a known frame is taken out. Throws if it still shows one, along x
+// or z.
+void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, const Case& settings);
 
 // Whether the field and its mirror image are different starts for the case.
 bool has_a_hand(const Grid& grid, const MeanOfPlane& mean, const Case& settings);

@@ -289,6 +289,16 @@ void require_fit_to_walls_and_wind(const Survey& survey, const Case& settings) {
         survey.rms_speed, expected);
 }
 
+void require_staggering(const Survey& survey, bool states_centres) {
+  constexpr double kRounding = 1e-5;
+  if (survey.is_at_centres ||
+      (states_centres && survey.projection_change > kRounding * survey.rms_speed))
+    fail(
+        "its {} u and w at the cells' centres, and millrace has them on the lower faces. "
+        "Interpolate u to x_face = x - dx/2, and w to z_face = z - dz/2",
+        states_centres ? "coordinates put" : "divergence is far less with");
+}
+
 void require_lid(const Survey& survey, const Case& settings) {
   const bool has_wall = settings.flow.rotation[1] == 0 ? has_slow_u_at_the_top(survey, settings)
                                                        : (has_slow_u_at_the_top(survey, settings) ||

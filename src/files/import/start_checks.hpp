@@ -11,6 +11,10 @@ namespace millrace::inline files {
 // scale would replace.
 void require_plausible(const Survey& survey, const Case& settings, double factor);
 
+// Coordinates that are said to be the centres pass only if the field is free of divergence as it
+// is.
+void require_staggering(const Survey& survey, bool states_centres);
+
 // For a field of unknown units and frame, where the bulk velocity cannot tell them.
 void require_fit_to_walls_and_wind(const Survey& survey, const Case& settings);
 

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "case/idle_keys.hpp"
 #include "case/precision.hpp"
+#include "files/import/cans_evidence.hpp"
 #include "files/import/hdf5_variable.hpp"
 #include "files/import/start_checks.hpp"
 #include "files/import/start_formats.hpp"
@@ -76,9 +77,12 @@ class CheckedField : public ArraySource {
       require_plausible(survey, settings_, found_.conversion.factor);
       if (may_be_unwritten("u") || may_be_unwritten("v") || may_be_unwritten("w"))
         require_whole_velocity(found_.grid, stored_);
+      require_staggering(survey, found_.states_centres);
       if (!found_.knows_its_case) {
         require_fit_to_walls_and_wind(survey, settings_);
         if (found_.grid.y_faces.back() == 0) require_lid(survey, settings_);
+        const auto mean = [&](Index j) { return InPlane{survey.mean_u[j], survey.mean_w[j]}; };
+        require_frame_of_walls(found_.grid, mean, settings_);
       }
       for (const ScalarSettings& scalar : settings_.scalars)
         if (std::ranges::count(found_.scalars, scalar.array_name()) > 0)

@@ -28,6 +28,7 @@ struct FoundField {
   bool knows_its_case = false;  // so that the conversion brings it to the right units and frame
   std::vector<std::string> changes;  // that `arrays` has made, as in StartReport
   bool has_left_its_frame = false;   // which is one of those
+  bool states_centres = false;       // its coordinates put u or w at the cells' centres
 };
 
 // Each throws the cause, in words that follow the file's name.

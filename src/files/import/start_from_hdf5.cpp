@@ -132,6 +132,20 @@ class FieldFile : public StoredVelocity {
         stated_direction(name, axis);
   }
 
+  // Whether the coordinates of u along x, or of w along z, are those of v.
+  bool states_centres() const {
+    const auto attached = [&](const std::string& name, Index which) {
+      const Hdf5Variable::Axis& axis = velocity_.at(name).axis(which);
+      return read_positions(file_, axis.coordinate, name, axis.size);
+    };
+    const auto lies_with_v = [&](const std::string& name, Index which) {
+      const Positions own = attached(name, which), of_v = attached("v", which);
+      return own && of_v &&
+             std::abs(own->front() - of_v->front()) <= rounding_of(spacing_of(*own), own->front());
+    };
+    return lies_with_v("u", 2) || lies_with_v("w", 1);
+  }
+
   // The case that millrace wrote it from.
   std::optional<Case> parent() const {
     if (H5Aexists(file_.id(), "case") <= 0 || !file_.number("millrace_format")) return std::nullopt;
@@ -140,7 +154,8 @@ class FieldFile : public StoredVelocity {
     return parse_begun_case(*text, "its attribute \"case\"");
   }
 
-  Conversion conversion(const std::optional<Case>& parent, const Case& settings) const {
+  Conversion conversion(const Grid& grid, const std::optional<Case>& parent,
+                        const Case& settings) const {
     const double first_x = origin_of(coordinates("x", "v", 2), coordinates("x_face", "u", 2));
     const double first_z = origin_of(coordinates("z", "v", 1), coordinates("z_face", "w", 1));
     if (parent) {
@@ -152,7 +167,7 @@ class FieldFile : public StoredVelocity {
     }
     if (settings.initial.field_time)
       fail("it carries no case of millrace's, so initial.field_time has no effect; remove it");
-    Conversion conversion = conversion_of_foreign(first_x, first_z, settings);
+    Conversion conversion = conversion_of_foreign(grid, first_x, first_z, settings);
     if (!settings.initial.scale)
       conversion.factor =
           velocity_factor(file_.number("expected_bulk_velocity").value_or(0), settings);
@@ -290,8 +305,13 @@ FoundField open_field_file(const Path& path, const Case& settings) {
   const auto file = std::make_shared<FieldFile>(path);
   file->require_known_axes(settings);
   const std::optional<Case> parent = file->parent();
-  return {file->grid(settings.grid), file, file->find_scalars(settings),
-          file->conversion(parent, settings), parent.has_value()};
+  const Grid grid = file->grid(settings.grid);
+  return {.grid = grid,
+          .arrays = file,
+          .scalars = file->find_scalars(settings),
+          .conversion = file->conversion(grid, parent, settings),
+          .knows_its_case = parent.has_value(),
+          .states_centres = file->states_centres()};
 }
 
 }  // namespace millrace::inline files

@@ -130,7 +130,7 @@ Survey survey_of(const Grid& grid, ArraySource& velocity) {
   Survey survey;
   std::array<double, 3> upper_energy{};
   double mean_energy = 0, fine_energy = 0, exchanged_energy = 0, normal_energy = 0,
-         lower_energy = 0;
+         lower_energy = 0, centred_energy = 0;
   for (Index j = 0; j < ny; ++j) {
     std::swap(layer.v, layer.v_above);
     read_plane(velocity, "u", j, layer.u);
@@ -173,9 +173,10 @@ Survey survey_of(const Grid& grid, ArraySource& velocity) {
     upper_energy[0] += energy_of(upper_x, terms[2]);
     upper_energy[1] += energy_of(terms[0], upper_z);
     upper_energy[2] += energy_of(upper_x, upper_z);
+    centred_energy += energy_of((terms[0] + upper_x) / 2, (terms[2] + upper_z) / 2);
+    normal_energy += weight * terms[1].square().mean();
     if (!may_be_transposed) continue;
     exchanged_energy += weight * sum_of(layer.divergence_terms<true>(grid, j)).square().mean();
-    normal_energy += weight * terms[1].square().mean();
   }
   const double height = grid.y_faces.back() - grid.y_faces.front();
   survey.bulk_velocity /= height;
@@ -187,8 +188,11 @@ Survey survey_of(const Grid& grid, ArraySource& velocity) {
   // dv/dy must take part in the balance, or any u(x) would count.
   survey.is_transposed =
       may_be_transposed && exchanged_energy < kFarLess * std::min(fine_energy, normal_energy);
+  const bool has_divergence = std::sqrt(lower_energy) > kRounding * survey.rms_speed;
+  survey.is_at_centres =
+      has_divergence && centred_energy < kFarLess * std::min(lower_energy, normal_energy);
   if (const auto best = std::ranges::min_element(upper_energy);
-      *best < kFarLess * lower_energy && std::sqrt(lower_energy) > kRounding * survey.rms_speed)
+      *best < kFarLess * lower_energy && has_divergence)
     survey.on_upper_faces = std::array{"u", "w", "u and w"}.at(best - upper_energy.begin());
   return survey;
 }

@@ -33,6 +33,8 @@ struct Survey {
   bool is_transposed = false;
   // The components, if any, that would give it far less on their cells' upper faces.
   const char* on_upper_faces = nullptr;
+  // Likewise, u and w at the centres.
+  bool is_at_centres = false;
 };
 
 // Reads "u", "v" and "w" once, in rising y.

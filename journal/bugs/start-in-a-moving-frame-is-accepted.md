@@ -1,0 +1,13 @@
+# A start in a moving frame was accepted
+
+**Found by.** A model that tested the clients and connectors.
+
+**Symptom.** Under a pressure gradient, an HDF5 field began with a quarter of its flow rate. Under a flow rate, interpolation to finer cells
+gave it a jet along each wall.
+
+**Cause.** Only CaNS's fields were compared with the walls' velocity.
+
+**Fix.** Any program's field is refused if its mean u runs past the walls', or surely misses it, or if its mean w is level beside them and
+not theirs. The first try refused a coarse Ekman layer, which overshoots, so under rotation about y only a sure miss counts.
+
+**Test.** `test_a_field_in_a_moving_frame_is_refused`.
