@@ -48,8 +48,8 @@ class Timeline {
   std::string appeal() const;
 
   // Why `accept_loss` would not now do what the sender of an order meant, if so. The order may say
-  // whether it `deletes` saves.
-  std::optional<std::string> objection(std::optional<bool> deletes) const;
+  // whether it `deletes` saves. The administrator `was_warned` if shown this leader's complaint.
+  std::optional<std::string> objection(std::optional<bool> deletes, bool was_warned) const;
   // On the administrator's word: goes on from these records, and gives up whatever is newer.
   // Returns false if nothing was amiss.
   bool accept_loss();
@@ -76,7 +76,9 @@ class Timeline {
   bool has_running_refuter_ = false;  // which would have called any earlier leader of these records
   mutable bool has_appealed_ = false;
   Index latest_job_ = 0;
-  Index skipped_to_ = 0;  // by this leader; once is enough while that id is unused
+  Index latest_date_ = 0;
+  Index given_up_to_ = 0;  // as in Mark
+  Index skipped_to_ = 0;   // by this leader; once is enough while that id is unused
   std::map<JobId, Attempt> latest_attempts_;
   ArchivedSince archived_;
 };
