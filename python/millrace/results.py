@@ -86,7 +86,8 @@ class Results:
         path = self.folder / "final.h5" if step is None else self._snapshot(step)
         field = open_file(path)
         if "parts" in field.attrs:
-            field.update({name: stacked([path], own)[0] for name, own in field.data_vars.items()})
+            files = {path: field.attrs.get("identity")}
+            field.update({name: stacked(files, own)[0] for name, own in field.data_vars.items()})
         field.coords.update({name: field.attrs[name] for name in ("time", "step")})
         return with_instants_labelled(field)
 
@@ -107,16 +108,16 @@ class Results:
 
     def planes(self, name: str) -> xr.Dataset:
         """`name` is a file's in the folder `planes`, such as "y_1"."""
-        return with_coordinates(open_file(self.folder / "planes" / f"{name}.h5"), "step", "x_shift")
+        return open_records(self.folder / "planes" / f"{name}.h5", "step", "x_shift")
 
     def boxes(self, name: str = "box_1") -> xr.Dataset:
         """`name` is a file's in the folder `boxes`."""
-        return with_coordinates(open_file(self.folder / "boxes" / f"{name}.h5"), "step")
+        return open_records(self.folder / "boxes" / f"{name}.h5", "step")
 
     def probes(self, number: int = 1) -> xr.Dataset:
         """If the job's probes were changed, 2 gives those of `probes_2.h5`, and so on."""
         name = "probes.h5" if number == 1 else f"probes_{number}.h5"
-        return with_coordinates(open_file(self.folder / name), "step", "x", "y", "z")
+        return open_records(self.folder / name, "step", "x", "y", "z")
 
     def turbines(self) -> xr.Dataset:
         """Each turbine's thrust, power and velocity against `time`, and their means."""
@@ -182,6 +183,22 @@ def open_file(path: Path, group: str | None = None) -> xr.Dataset:
     if not path.exists():
         raise FileNotFoundError(f"the results have no {path}")
     return xr.open_dataset(path, group=group, engine="h5netcdf")
+
+
+def open_records(path: Path, *coordinates: str) -> xr.Dataset:
+    """Such a file may have grown. If it is still open, HDF5 shows its name as it was then."""
+    import h5py
+    import xarray as xr
+
+    dataset = open_file(path)
+    with open(path, "rb") as stream, h5py.File(stream) as file:
+        records = file.attrs.get("records")
+    if records != dataset.attrs.get("records"):
+        dataset.close()
+        # The stream is closed with the last of its users.
+        unshared: Any = open(path, "rb")
+        dataset = xr.open_dataset(unshared, engine="h5netcdf")
+    return with_coordinates(dataset, *coordinates)
 
 
 def with_coordinates(dataset: xr.Dataset, *names: str) -> xr.Dataset:

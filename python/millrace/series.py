@@ -6,7 +6,7 @@ open each file as h5py does.
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -21,13 +21,16 @@ OWN_ATTRIBUTES = ("time", "step", "identity")
 # Those that tell of a reduced export.
 CHOICES = ("chosen_variables", "single_precision")
 
+# Each file's attribute `identity`, as it was when the dataset was opened.
+Identities = Mapping[Path, Any]
+
 
 class Stacked(xr.backends.BackendArray):
     """One variable of several files, with the file as its first axis."""
 
-    def __init__(self, paths: Sequence[Path], own: xr.DataArray) -> None:
-        self.paths, self.name = paths, str(own.name)
-        self.shape = (len(paths), *own.shape)
+    def __init__(self, files: Identities, own: xr.DataArray) -> None:
+        self.files, self.name = list(files.items()), str(own.name)
+        self.shape = (len(files), *own.shape)
         self.dtype = own.dtype
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
@@ -36,8 +39,11 @@ class Stacked(xr.backends.BackendArray):
 
     def read(self, key: tuple[Any, ...]) -> NDArray[Any]:
         values = np.empty(np.broadcast_to(0, self.shape)[key].shape, self.dtype)
-        for place, number in np.ndenumerate(np.arange(len(self.paths))[key[0]]):
-            with h5py.File(self.paths[number], "r") as file:
+        for place, number in np.ndenumerate(np.arange(len(self.files))[key[0]]):
+            path, identity = self.files[number]
+            with h5py.File(path, "r") as file:
+                if file.attrs.get("identity") != identity:
+                    raise OSError(f"{path} has been exported anew since; open it again")
                 values[place] = read_from(file, self.name, key[1:])
         return values
 
@@ -58,17 +64,17 @@ def read_from(file: h5py.File, name: str, key: tuple[Any, ...]) -> Any:
     return values
 
 
-def stacked(paths: Sequence[Path], own: xr.DataArray) -> Any:
+def stacked(files: Identities, own: xr.DataArray) -> Any:
     """That variable of all the files, along `time`."""
     # xarray has no annotations for these two.
     variable: Any = xr.Variable
     lazy: Any = indexing.LazilyIndexedArray
-    return variable(("time", *own.dims), lazy(Stacked(paths, own)), own.attrs)
+    return variable(("time", *own.dims), lazy(Stacked(files, own)), own.attrs)
 
 
 def open_series(paths: Sequence[Path], first: xr.Dataset) -> xr.Dataset:
     """`first` is the first of the files, whose grid all must share."""
-    times, steps = [], []
+    times, steps, files = [], [], {}
     grid = {axis: first[axis].values for axis in "xyz"}
     for path in paths:
         with h5py.File(path, "r") as file:
@@ -80,10 +86,11 @@ def open_series(paths: Sequence[Path], first: xr.Dataset) -> xr.Dataset:
                 raise ValueError(
                     f"{path.name} has other variables or another precision than {paths[0].name}. "
                     "Export them alike, or open one with field(step)")
+            files[path] = file.attrs.get("identity")
             times.append(file.attrs["time"])
             steps.append(file.attrs["step"])
     return xr.Dataset(
-        {name: stacked(paths, own) for name, own in first.data_vars.items()},
+        {name: stacked(files, own) for name, own in first.data_vars.items()},
         {**{name: first[name].variable for name in first.indexes},
          "time": times, "step": ("time", steps)},
         {name: value for name, value in first.attrs.items() if name not in OWN_ATTRIBUTES},

@@ -6,13 +6,14 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 
 import h5py
 import numpy as np
 import pytest
 import xarray as xr
 
-from cluster import BINARY, millrace
+from cluster import BINARY, ROOT, millrace
 
 PLANE = "planes/x_1.h5"
 FIRST, LAST = 173, 180  # steps; the first fill 17 MB
@@ -85,6 +86,17 @@ def test_a_plane_that_another_has_open_or_linked_is_replaced(archive, tmp_path):
         archive.go_on()
         assert len(file["u"][...]) == FIRST
     assert archive.is_whole() and archive.was_copied()
+
+
+def test_python_sees_the_new_records_of_a_plane_that_it_still_has_open(archive):
+    script = """import millrace, sys
+first = millrace.Results(sys.argv[1]).planes("x_1")
+again = millrace.Cluster(sys.argv[2]).job(1).export(sys.argv[1]).planes("x_1")
+print(len(first.u.values), len(again.u.values), again.u[-1].values.any())"""
+    assert subprocess.check_output(
+        [sys.executable, "-c", script, archive.path.parents[1], archive.cluster.folder], text=True,
+        env={**os.environ, "HDF5_USE_FILE_LOCKING": "FALSE", "MILLRACE": BINARY,
+             "PYTHONPATH": ROOT / "python"}) == f"{FIRST} {LAST} True\n"
 
 
 def test_a_kill_at_any_write_loses_nothing(archive, library, without_locks):

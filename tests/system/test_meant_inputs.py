@@ -9,8 +9,10 @@ import h5py
 import numpy as np
 import pytest
 
+from api import Api
 from cluster import background, millrace, read_summary, wait_until
 from test_repeated_results import has_rows
+from test_results_in_s3 import extend
 
 BRIEF = {"steps": 2}
 
@@ -130,3 +132,67 @@ def test_a_sweep_labels_a_run_with_the_defaults_that_it_used(package, case, tmp_
     spelt = package.run(path, tmp_path / "spelt",
                         set={"time.cfl": float(first.cfl), "grid.stretch": float(first.stretch)})
     assert spelt.statistics().uu.equals(plain.statistics().uu)
+
+
+@pytest.fixture
+def early(start_cluster, case):
+    """Its job 1 has finished at step 2, and takes a snapshot at every second step."""
+    cluster = start_cluster(workers=1)
+    cluster.wait_for(cluster.submit(
+        case(time={"steps": 2, "dt": 0.01}, output={"snapshot_interval": 0.02})))
+    return cluster
+
+
+def test_a_refused_part_does_not_keep_a_later_export_to_its_save(early, tmp_path):
+    early.command("export", 1, "--out", tmp_path / "look", "--part", "1/2", "--box", "0:99,:,:",
+                  status=2)
+    extend(early, 4)
+    assert read_summary(early.export(1, tmp_path / "out", "--part", "1/2"))["steps"] == 4
+
+
+def test_the_summary_of_an_earlier_save_does_not_say_finished(early, tmp_path):
+    early.export(1, tmp_path / "out", "--part", "2/2")
+    extend(early, 4)
+    summary = read_summary(early.export(1, tmp_path / "out", "--part", "1/2"))
+    assert (summary["steps"], summary["state"], summary["snapshots"]) == (2, "running", [2])
+
+
+def test_requests_that_cannot_be_met_as_they_stand_are_refused(early, case, tmp_path):
+    api, child = Api.leader(early), case(initial={"kind": "job", "job": "1"}).read_text()
+    assert [api.post("/v1/jobs", {"case": child, "parent_step": step})[0]
+            for step in (1, 2, 3)] == [400, 200, 400]
+    assert api.get("/v1/jobs/1/rows?format=csv")[0] == 400
+    early.command("export", 1, "--out", tmp_path / "out", "--to-time", "nan", status=2)
+
+
+def test_an_archived_snapshot_is_aligned_on_request_and_the_first_is_kept(early, tmp_path):
+    early.command("archive", 1, "--keep", "--out", tmp_path / "out")
+    (path,) = tmp_path.glob("out/*/snapshots/*.h5")
+    first = path.read_bytes()
+    early.export(1, path.parents[1], "--aligned")
+    with h5py.File(path) as file:
+        assert file.attrs["aligned"]
+    assert [kept.read_bytes() for kept in tmp_path.glob("out/*/earlier/*.h5")] == [first]
+
+
+def test_a_final_field_that_is_set_aside_replaces_no_other(early, tmp_path):
+    for steps in 4, 6:
+        early.export(1, tmp_path / "out")
+        extend(early, steps)
+        early.export(1, tmp_path / "out", "--no-fields")
+    assert len(list(tmp_path.glob("out/earlier/**/final.h5"))) == 2
+
+
+def test_an_open_dataset_gives_no_later_exports_values(package, early, tmp_path):
+    job = package.Cluster(early.folder).job(1)
+
+    def export_parts():
+        return [job.export(tmp_path / "parts", part=part) for part in ("1/2", "2/2")][0]
+
+    opened = job.export(tmp_path / "out", aligned=True).snapshots(), export_parts().field()
+    extend(early, 4)
+    job.export(tmp_path / "out")
+    export_parts()
+    for dataset in opened:
+        with pytest.raises(OSError, match="open it again"):
+            dataset.u.load()

@@ -1,4 +1,5 @@
 #include <charconv>
+#include <cmath>
 
 #include "cli/client_command.hpp"
 #include "cli/commands.hpp"
@@ -54,6 +55,8 @@ ExportOptions options_for(const ExportRequest& request, const Grid& grid) {
     throw BadInput("--precision must be single or double");
   if (request.chunked) options.storage = hdf5::Storage::chunked;
   if (request.compress) options.storage = hdf5::Storage::compressed;
+  if (std::isnan(request.from_time.value_or(0)) || std::isnan(request.to_time.value_or(0)))
+    throw BadInput("--from-time and --to-time must be numbers");
   if (request.from_time && request.to_time && *request.from_time >= *request.to_time)
     throw BadInput("--from-time must be before --to-time");
   if (const auto& box = request.box; !box.empty()) {

@@ -152,7 +152,7 @@ std::string Submitter::send_with_shared_save(const JobId& parent, Json request, 
     hold.emplace(client_, parent);
     if (!step) step = hold->status().at("saved_step").get<Index>();
   }
-  request["parent_step"] = step;
+  request.update({{"parent_step", step}, {"or_latest", true}});
   std::string job = send(request);
   const Index taken = client_.get(job_path(job)).at("parent").at("step");
   if (step && taken != *step)

@@ -93,13 +93,10 @@ void set_final_field_aside(const Path& folder, std::optional<Step> step) {
   const Path field = folder / "final.h5";
   if (step && attribute_of(field, "step") == static_cast<double>(step->value)) return;
   if (!fs::exists(field)) return;
-  // It takes the place of any that was set aside before.
-  const Path earlier = folder / "earlier";
-  const Additions additions(folder);
-  additions(earlier / field.filename(), field);
-  if (const Path xdmf = folder / "final.xdmf"; fs::exists(xdmf))
-    additions(earlier / xdmf.filename(), xdmf);
-  move_field(field, earlier);
+  const auto place = [&](Index number) {
+    return folder / "earlier" / (number == 1 ? "" : fmt::format("final.{}", number)) / "final.h5";
+  };
+  move_field(field, first_vacant_path(place).parent_path());
 }
 
 void set_lost_snapshots_aside(JobResults& job, const Path& folder) {

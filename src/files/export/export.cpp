@@ -39,6 +39,11 @@ void require_samples(const Statistics& statistics, const Windows& stored) {
                    all.first_time, all.last_time);
 }
 
+bool has_every_value(const ExportOptions& options) {
+  return !options.box && options.stride == ExportOptions().stride && !options.part &&
+         options.variables.empty() && !options.single_precision;
+}
+
 Path snapshot_path(const Path& folder, const DatasetId& snapshot) {
   return folder / "snapshots" / fmt::format("step_{:09}.h5", snapshot.step.value);
 }
@@ -133,7 +138,12 @@ void export_snapshots(JobResults& job, const std::vector<DatasetId>& snapshots, 
   DatasetSequence stored(job, snapshots);
   for (Index number = 0; number < std::ssize(snapshots); ++number) {
     const Path path = snapshot_path(folder, snapshots[number]);
-    if (archives || !is_archived || !is_whole_field(path))
+    const bool is_guarded = !archives && is_archived && is_whole_field(path);
+    // An aligned field lacks a little of the shortest wave.
+    const bool is_realigned = is_guarded && options.aligned && has_every_value(options) &&
+                              attribute_of(path, "aligned") != 1.0;
+    if (is_realigned) keep_in_earlier(path, folder);
+    if (!is_guarded || is_realigned)
       write_field(job, stored.open(number), path, options, lock, Additions(folder));
     written(snapshots[number].step);
   }

@@ -123,6 +123,8 @@ HttpResponse show_logs(const Call& call) { return json_response(job_view(call, &
 HttpResponse show_rows(const Call& call) {
   const auto format = call.request.query.find("format");
   const bool binary = format != call.request.query.end() && format->second == "binary";
+  if (format != call.request.query.end() && !binary && format->second != "json")
+    throw HttpError(400, "format must be json or binary");
   const Step first(std::max<Index>(parameter<Index>(call, "from", 1, 0, Index{1} << 60), 1));
   const Index limit = std::min(parameter<Index>(call, "limit", kMostRows, 0, Index{1} << 60),
                                binary ? kMostBinaryRows : kMostRows);

@@ -46,6 +46,13 @@ struct Contents {
   }
 };
 
+// The job has gone on since, so results of that save must not pass for those of its end.
+void set_back_to_its_save(Json& status) {
+  status.update({{"state", "running"}, {"reason", ""}, {"ended", nullptr}});
+  std::erase_if(status["snapshots"].get_ref<Json::array_t&>(),
+                [&](const Json& step) { return step > status["saved_step"]; });
+}
+
 class Holding {
  public:
   Holding(Cluster& cluster, Job& job, const Request& request)
@@ -213,6 +220,7 @@ class Holding {
       status["saved_step"] = contents.save->step;
       status["saved_time"] = held->durable->manifest.header.field.time;
     }
+    if (contents.save != job_.durable->progress.save) set_back_to_its_save(status);
     view.update({{"hold", name},
                  {"contents", fmt::format("{:x}", contents.sum())},
                  {"start", contents.start},

@@ -25,8 +25,12 @@ std::optional<StartReport> report_in(const Json& body) {
 }
 
 void choose_start(Cluster& cluster, const Request& request, JobSpec& spec) {
-  if (spec.settings.initial.kind == StartKind::job)
-    start_from_parent(cluster, spec, field<Index>(request.body, "parent_step"));
+  if (spec.settings.initial.kind == StartKind::job) {
+    const auto step = field<Index>(request.body, "parent_step");
+    start_from_parent(cluster, spec, step);
+    if (step && spec.start->step != Step(*step) && field<bool>(request.body, "or_latest") != true)
+      fail<BadInput>("no save of job {} is held at step {}", spec.settings.initial.job, *step);
+  }
   if (spec.settings.initial.kind != StartKind::file) return;
   const auto upload = field<std::string>(request.body, "upload");
   if (!upload) fail<BadInput>("a case that starts from a file needs an upload of that file");

@@ -21,6 +21,11 @@ bool is_complete(const SharedTransfer& transfer) {
   return std::ranges::count(transfer.done, false) == 0;
 }
 
+// Each part that began has failed, so there is nothing for another to fit.
+bool is_abandoned(const SharedTransfer& transfer) {
+  return transfer.at_work.empty() && std::ranges::count(transfer.done, true) == 0;
+}
+
 bool has_clients(const Cluster& cluster, const TransferLease& lease) {
   return std::ranges::any_of(lease.clients,
                              [&](const auto& client) { return client.second >= cluster.now; });
@@ -54,7 +59,8 @@ SharedTransfer* TransferPart::current() const {
 // When all the parts are run again after one has failed, that one may be at work already.
 const SharedTransfer* TransferPart::to_join() const {
   const SharedTransfer* const transfer = current();
-  if (transfer == nullptr || !transfer->done[place_]) return transfer;
+  if (transfer == nullptr || is_abandoned(*transfer)) return nullptr;
+  if (!transfer->done[place_]) return transfer;
   return !is_complete(*transfer) && has_clients(cluster_, lease_of(job_, name_)) ? transfer
                                                                                  : nullptr;
 }
