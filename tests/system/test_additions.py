@@ -104,7 +104,7 @@ def test_additions_outlast_another_count_of_parts_and_a_second_field_set_aside(r
         run(steps)
         export("--no-fields")
         export()
-    kept = [*other.glob("earlier/final.parts/*.h5"), other / "earlier/final.1.h5"]
+    kept = [*other.glob("earlier/final.parts/*.h5"), other / "earlier/final.h5"]
     assert len(kept) == 2
     for path in kept:
         with h5py.File(path) as file:
