@@ -162,6 +162,11 @@ def test_requests_that_cannot_be_met_as_they_stand_are_refused(early, case, tmp_
     assert [api.post("/v1/jobs", {"case": child, "parent_step": step})[0]
             for step in (1, 2, 3)] == [400, 200, 400]
     assert api.get("/v1/jobs/1/rows?format=csv")[0] == 400
+    save = api.post("/v1/jobs/1/hold", {})[1]["save"]
+    for x in [0, 4, 2], [0.5, 4]:
+        box = {"y": [0, 1], "z": [0, 1], "x": x}
+        assert "two whole numbers" in api.post(
+            "/v1/datasets/read", {"dataset": save, "array": "u", "box": box})[1]["error"]
     early.command("export", 1, "--out", tmp_path / "out", "--to-time", "nan", status=2)
 
 

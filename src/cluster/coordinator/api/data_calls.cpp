@@ -189,6 +189,8 @@ HttpResponse read_box(const Call& call) {
   const Json body = json_body(call.request);
   const std::string array = body.at("array");
   const auto box = body.at("box").get<Box>();
+  if (Json(box) != body.at("box"))
+    throw HttpError(400, "each range of the box must be two whole numbers");
   require_transferable(box);
   // Before the addresses are taken, since a worker may call at any moment.
   const Directory unheard = call.leadership.view(std::mem_fn(&Leader::unheard));
