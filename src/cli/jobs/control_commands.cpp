@@ -82,8 +82,16 @@ std::string cancel(Client& client, const std::string& job) {
 }
 
 std::string delete_job(Client& client, const std::string& job) {
-  client.order(job_path(job) + "/delete", {{"request_id", new_request_id()}});
-  return fmt::format("Job {} is deleted\n", job);
+  const Json request{{"request_id", new_request_id()}};
+  for (bool has_waited = false;; has_waited = true) {
+    try {
+      const std::string warning =
+          client.order(job_path(job) + "/delete", request).value("warning", "");
+      return fmt::format("Job {} is deleted{}{}\n", job, warning.empty() ? "" : "; ", warning);
+    } catch (const Postponed& copy) {
+      if (!has_waited) client.announce(fmt::format("Waiting: {}", copy.what()));
+    }
+  }
 }
 
 bool has_saved_every_step(const Json& status) { return status.at("unsaved_steps") == 0; }

@@ -59,7 +59,7 @@ HeldJob::HeldJob(const Client& client, std::string job, const std::optional<Part
       holder_([this](const std::stop_token& stop) { keep_holding(stop); }) {}
 
 void HeldJob::keep_holding(const std::stop_token& stop) {
-  if (request_.contains("pack")) request_["edition"] = edition();
+  request_["contents"] = held_.value("contents", Json());
   for (bool release = false; !release;) {
     release = !pause_unless_stopped(stop, kRenewalInterval);
     const bool is_done = release && !has_failed_;
