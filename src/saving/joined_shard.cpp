@@ -60,7 +60,7 @@ void write_joined_shard(const Home& home, const ProtectTask& task,
   };
   const ShardId id{task.dataset, task.record.rank};
   result.record.checksum = shard_checksum(id, task.record.bytes, payload);
-  if (task.parts.front().rows_before && result.record.checksum != task.record.checksum)
+  if (task.record.checksum != 0 && result.record.checksum != task.record.checksum)
     fail<Unreadable>("{} has other records for those steps", task.parts.front().dataset.text());
   if (!may_exist(final_path(home.folder, Copy::whole(task.dataset, result.record))))
     write_shard(home.folder, task.dataset, task.record, payload, result.record.checksum);

@@ -10,6 +10,7 @@ import pytest
 from api import Api
 from cluster import living_processes, wait_until
 from s3_server import KEYS, running_s3_server
+from test_joined_records import OUTPUT
 from test_lost_saves import destroy
 from test_packs import TABLES, extend, restore, results
 
@@ -371,3 +372,32 @@ def test_only_the_administrator_sends_workers_to_a_place(start_cluster, case, tm
     done = user.command("unpack", shutil.move(kept["place"], tmp_path / "own"))
     assert "so it is read from here" in done.stderr
     assert results(user, done.stdout.strip(), tmp_path / "a") == results(user, job, tmp_path / "b")
+
+
+def test_records_that_were_joined_in_an_outage_are_computed_again(start_cluster, case, tmp_path,
+                                                                  folder):
+    cluster = start_cluster(workers=2)
+    keep(cluster, folder, "--every", 2)
+    job = cluster.submit(case(time={"steps": 2, "dt": 0.01}, checkpoint={"every_steps": 1},
+                              output=OUTPUT), "--workers", 2)
+    kept_at_rest(cluster, job)
+    away = Path(folder.address).rename(tmp_path / "unmounted")
+    extend(cluster, job, 6)
+    cluster.command("resize", job, "--workers", 1)
+    cluster.command("extend", job, "--steps", 10**6)
+
+    def joined():
+        return list(cluster.folder.glob("*/*/storage/records-1-??????????-*"))
+
+    wait_until(lambda: joined() and not list(cluster.folder.glob("*/*/storage/records-1-2-*")))
+    cluster.command("pause", job)
+    cluster.wait_for(job, "paused")
+    before = results(cluster, job, tmp_path / "before")
+    cluster.down()
+    for path in joined():
+        shutil.rmtree(path)
+    away.rename(folder.address)
+    cluster.up()
+    wait_until(lambda: "joined again" in cluster.command("logs", job).stdout)
+    cluster.wait_for(job, lambda now: now["protection"]["workers"] == 1 and not now["kept_trouble"])
+    assert results(cluster, job, tmp_path / "after") == before

@@ -21,6 +21,7 @@
 #include "cluster/leader/queue/schedule.hpp"
 #include "cluster/leader/queue/usage.hpp"
 #include "cluster/leader/rebuilds/rebuild.hpp"
+#include "cluster/leader/rebuilds/rejoining.hpp"
 #include "cluster/leader/requests/once.hpp"
 #include "cluster/leader/requests/requests.hpp"
 #include "cluster/leader/requests/transfers.hpp"
@@ -160,6 +161,8 @@ struct Leader::State {
     }
     for (Job* const job : users_jobs(cluster)) tend_fallbacks(cluster, *job);
     tend_rebuilds(cluster);
+    for (auto& [id, job] : cluster.jobs)
+      if (job.is_rebuild() && !job.deleted) tend_rejoining(cluster, job);
     tend_joins(cluster);
     tend_errands(cluster);
     for (auto& [id, job] : cluster.jobs)

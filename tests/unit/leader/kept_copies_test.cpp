@@ -1,6 +1,4 @@
 // When jobs are copied outside the cluster, and how they go on from those copies.
-#include <gtest/gtest-spi.h>
-
 #include "leader/target_model.hpp"
 #include "leader/weak_saves.hpp"
 
@@ -275,20 +273,6 @@ TEST_F(KeptCopies, RecordsStayFewWhileTheTargetIsDownAndAreAllKeptOnceItIsBack) 
   expect_whole();
 }
 
-TEST_F(KeptCopies, KnownIssueRecordsThatWereJoinedWhileTheTargetWasDownAreNotComputedAgain) {
-  start_saving_often(1000);
-  await_copy_of(2);
-  target_.denies_until = kForEver;
-  world_.run_until(job_, "finished", 1000);
-  replace_all_disks();
-  target_.denies_until = 0;
-  world_.run_for(2000);
-  const auto lost = std::ranges::count_if(world_.store.manifests, [&](const auto& each) {
-    return !world_.machines.is_whole(each.second);
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
-}
-
 TEST_F(KeptCopies, NoJoinSpansRecordsWhoseManifestIsLost) {
   start_saving_often();
   const DatasetId lost = *std::ranges::find_if(world_.store.kept, [](const DatasetId& id) {
@@ -504,6 +488,37 @@ TEST_P(KeptCopiesUnderFaults, TheJobEndsWholeWithTheBitsOfAnUnbrokenRun) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, KeptCopiesUnderFaults, testing::Range(0, 20));
+
+class KeptCopiesAfterAnOutage : public KeptCopiesUnderFaults {};
+
+TEST_P(KeptCopiesAfterAnOutage, RecordsThatWereJoinedMeanwhileAreComputedAgain) {
+  Case settings = with_output(1000, 2);
+  settings.checkpoint.every_steps = 2;
+  start(settings);
+  await_copy_of(2);
+  target_.denies_until = kForEver;
+  world_.run_until([&] { return saved() >= 120; }, 100);
+  world_.ask("resize", job_, {{"workers", 1}});
+  world_.run_until(job_, "finished", 1000);
+  ASSERT_TRUE(std::ranges::any_of(
+      world_.store.kept, [](const DatasetId& id) { return term_that_joins(id).has_value(); }));
+  const auto before = results();
+  replace_all_disks();
+  target_.denies_until = 0;
+  world_.random.seed(GetParam());
+  for (Index fault = 0; fault < Index{3} * GetParam(); ++fault) {
+    world_.run_for(world_.uniform(20, 80));
+    world_.pick(4) == 0 ? replace_all_disks() : world_.replace_leader(1);
+  }
+  world_.run_for(1500);
+  expect_whole();
+  EXPECT_EQ(status()["kept_trouble"], Json());
+  EXPECT_EQ(results(), before);
+  for (const auto& [key, manifest] : world_.store.manifests)
+    EXPECT_TRUE(world_.machines.is_whole(manifest)) << key;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, KeptCopiesAfterAnOutage, testing::Range(0, 4));
 
 }  // namespace
 }  // namespace millrace::model

@@ -43,7 +43,7 @@ bool is_wider_than_a_join(const Cluster& cluster, const Manifest& part) {
 }
 
 // Records after a fallback, or after the kept copy, stay as their solvers wrote them, so that a
-// rebuild can make them again. Once the target has fallen far behind, those that it has stay
+// rebuild can make each alone. Once the target has fallen far behind, those that it has stay
 // instead, so that they can be fetched.
 Candidate candidate_of(const Cluster& cluster, const Job& job, const Dataset& dataset,
                        bool waits_for_target) {
@@ -129,6 +129,7 @@ void begin_join(Cluster& cluster, Job& job) {
   manifest.header.scalars["records"] = index.encoded();
   manifest.shards.resize(join.plan.size());
   join.record.release = cluster.datasets.at(parts.back()->id).next.release;
+  join.record.follows = cluster.datasets.at(parts.front()->id).next.follows;
   join.record.first_part = first_part_of(cluster.datasets.at(parts.front()->id).next);
   for (Index number = 0; number < join.plan.size(); ++number) join.to_begin.push_back(number);
   cluster.joins.emplace(job.id, std::move(join));

@@ -45,6 +45,13 @@ Index room_for_a_shard(const Job& job, const Worker& worker) {
   return (usable_bytes(worker) - (job.run ? job.run->estimate.save_disk_bytes : 0)) / kRoomForAByte;
 }
 
+Rewrite rewrite_of(const Cluster& cluster, const Manifest& manifest) {
+  Rewrite rewrite{.record = {.manifest = manifest}, .began = cluster.steady_date()};
+  for (Index number = 0; number < std::ssize(manifest.shards); ++number)
+    rewrite.to_begin.push_back(number);
+  return rewrite;
+}
+
 bool begin_shards(Cluster& cluster, const Job& job, Rewrite& rewrite,
                   const std::function<ProtectTask(Index)>& contents) {
   std::vector<NodeName> owners;

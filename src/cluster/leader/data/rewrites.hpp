@@ -8,6 +8,9 @@ namespace millrace::leader {
 // The largest shard that the worker can own, with its share of the others' fragments.
 Index room_for_a_shard(const Job& job, const Worker& worker);
 
+// For writing all the shards of a dataset again.
+Rewrite rewrite_of(const Cluster& cluster, const Manifest& manifest);
+
 // `contents` gives the `record` and the `parts` of the task for the shard with that number. False
 // if the dataset cannot be made.
 bool begin_shards(Cluster& cluster, const Job& job, Rewrite& rewrite,

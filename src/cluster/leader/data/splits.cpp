@@ -55,9 +55,7 @@ void begin_try(Cluster& cluster, Split& split, const Dataset& part) {
                 [](auto* joined) { return !joined->protection || is_unreadable(*joined); });
   if (sources.empty() || cluster.now < split.retry_at) return;
   split.joined = sources[split.tries % sources.size()]->id();
-  split.rewrite = {.record = {.manifest = part.next.manifest}, .began = cluster.steady_date()};
-  for (Index number = 0; number < std::ssize(part.next.manifest.shards); ++number)
-    split.rewrite->to_begin.push_back(number);
+  split.rewrite = rewrite_of(cluster, part.next.manifest);
 }
 
 void end_try(Cluster& cluster, Split& split) {
@@ -123,7 +121,11 @@ void tend_splits(Cluster& cluster) {
       tend_part(cluster, job, cluster.datasets.at(part));
   for (auto entry = cluster.splits.begin(); entry != cluster.splits.end();) {
     const Dataset* const part = find_committed(cluster, entry->first);
-    const bool goes_on = part != nullptr && part->next.kept && part->next.era != cluster.era;
+    // Joined records that are being written from a rebuild's pieces name themselves, in each round.
+    const bool is_rejoined =
+        entry->second.joined == entry->first && entry->second.since == cluster.now;
+    const bool goes_on =
+        part != nullptr && part->next.kept && (part->next.era != cluster.era || is_rejoined);
     if (!goes_on) end_try(cluster, entry->second);
     entry = goes_on ? std::next(entry) : cluster.splits.erase(entry);
   }

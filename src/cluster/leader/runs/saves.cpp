@@ -11,6 +11,7 @@
 #include "cluster/leader/machines/stragglers.hpp"
 #include "cluster/leader/machines/strikes.hpp"
 #include "cluster/leader/rebuilds/rebuild.hpp"
+#include "cluster/leader/rebuilds/rejoining.hpp"
 #include "cluster/leader/runs/failures.hpp"
 #include "cluster/leader/runs/placing.hpp"
 
@@ -118,7 +119,10 @@ void commit(Cluster& cluster, Job& job, Step step) {
   run.committed = {run.committed[1], cluster.steady_date()};
   job.held_up_since.reset();
   cluster.touch(job.id);
-  if (job.is_rebuild()) return take_rebuilt(cluster, job, std::move(made), save.notice->last);
+  if (job.is_rebuild()) {
+    take_piece(cluster, job, made);
+    return take_rebuilt(cluster, job, std::move(made), save.notice->last);
+  }
 
   for (DatasetRecord& record : made)
     job.new_datasets.push_back(add_dataset(cluster, std::move(record)).id());

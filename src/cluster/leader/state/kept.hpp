@@ -77,6 +77,8 @@ struct Keeping {
   double damage_at = 0;
   std::vector<DatasetId> wanted;  // to fetch, the most urgent first
   std::optional<Fetched> fetched;
+  // Of a rebuild: how far it has passed through each lost join, since a save may have no records.
+  std::map<DatasetId, Step> pieces_to;
   std::optional<DatasetId> written_join;  // the pending item of its last copy, if that had one
 };
 

@@ -1,0 +1,121 @@
+#include "cluster/leader/rebuilds/rejoining.hpp"
+
+#include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/rewrites.hpp"
+#include "cluster/leader/data/save_points.hpp"
+#include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/state/events.hpp"
+
+namespace millrace::leader {
+namespace {
+
+constexpr Index kMostTries = 12;  // of writing the shards from one set of pieces
+
+// By step.
+std::vector<const Dataset*> pieces_of(const Cluster& cluster, const Job& rebuild,
+                                      const Dataset& joined) {
+  std::vector<const Dataset*> pieces = output_of(cluster, rebuild);
+  std::erase_if(pieces, [&](const Dataset* piece) {
+    return piece->id().step <= joined.next.follows || piece->id().step > joined.id().step;
+  });
+  return pieces;
+}
+
+std::vector<Dataset*> lost_joins(Cluster& cluster, const Job& rebuild) {
+  std::vector<Dataset*> lost;
+  for (const DatasetId& id : kept_datasets(cluster, rebuild.shown_id(), DatasetKind::records))
+    if (Dataset& dataset = cluster.datasets.at(id);
+        can_be_rejoined(cluster, dataset) && is_unreadable(dataset))
+      lost.push_back(&dataset);
+  return lost;
+}
+
+ProtectTask task_for(const ShardRecord& shard, std::span<const Dataset* const> pieces) {
+  ProtectTask task{.record = shard};
+  for (const Dataset* piece : pieces)
+    if (JoinSource source = source_in_joined(piece->next.manifest, shard, {});
+        !source.shards.empty())
+      task.parts.push_back({source.dataset, std::move(source.shards)});
+  return task;
+}
+
+void write_shards(Cluster& cluster, Job& rebuild, Dataset& joined,
+                  std::span<const Dataset* const> pieces) {
+  Loss& loss = cluster.jobs.at(rebuild.shown_id()).loss;
+  loss.can_be_rebuilt = loss.is_worth_waiting_for = true;
+  loss.warning = fmt::format(
+      "its planes and probes before step {} have been computed again, and are being joined",
+      joined.id().step);
+  Split& work = cluster.splits[joined.id()];
+  work.joined = joined.id();
+  work.since = cluster.now;
+  if (!work.rewrite) {
+    if (cluster.now < work.retry_at || cluster.fetching.contains(joined.id())) return;
+    work.rewrite = rewrite_of(cluster, joined.next.manifest);
+  }
+  call_off_lost_tasks(cluster, *work.rewrite);
+  const auto contents = [&](Index number) {
+    return task_for(joined.next.manifest.shards[number], pieces);
+  };
+  if (const std::optional<DatasetRecord> made = take_if_made(cluster, *work.rewrite)) {
+    take_new_copies(cluster, joined, *made);
+    cluster.touch(joined.id());
+    tell(cluster, rebuild, "save", fmt::format("{} has been joined again", joined.id().text()));
+  } else if (begin_shards(cluster, rebuild, *work.rewrite, contents)) {
+    return;
+  } else if (++work.tries % kMostTries == 0) {
+    halt(cluster, rebuild, Phase::failed, joined.id().text() + " could not be joined again");
+  }
+  call_off(cluster, *work.rewrite);
+  work.rewrite.reset();
+  work.retry_at = cluster.now + kRepairRetrySeconds;
+}
+
+}  // namespace
+
+bool can_be_rejoined(const Cluster& cluster, const Dataset& dataset) {
+  return term_that_joins(dataset.id()) && dataset.next.follows && dataset.next.era == cluster.era;
+}
+
+Step pieces_reach(const Cluster& cluster, const Dataset& joined) {
+  Step reach = joined.next.follows.value();
+  for (const auto& [id, job] : cluster.jobs) {
+    if (!job.is_rebuild() || job.deleted || job.shown_id() != joined.id().job) continue;
+    for (const Dataset* piece : pieces_of(cluster, job, joined)) reach = piece->id().step;
+    if (const Step* const passed = find(job.keeping.pieces_to, joined.id())) reach = *passed;
+  }
+  return reach;
+}
+
+void take_piece(Cluster& cluster, Job& rebuild, const std::vector<DatasetRecord>& made) {
+  const DatasetId& last = made.back().manifest.id;
+  for (const Dataset* joined : lost_joins(cluster, rebuild)) {
+    if (last.step > joined->id().step ||
+        pieces_reach(cluster, *joined) != rebuild.progress().saved())
+      continue;
+    rebuild.keeping.pieces_to[joined->id()] = last.step;
+    if (last.kind == DatasetKind::records && last.job == rebuild.id)
+      rebuild.new_datasets.push_back(add_dataset(cluster, made.back()).id());
+    return;
+  }
+}
+
+void tend_rejoining(Cluster& cluster, Job& rebuild) {
+  if (!cluster.jobs.contains(rebuild.shown_id())) return;
+  std::set<DatasetId> wanted;  // lost records, and their pieces
+  for (Dataset* const joined : lost_joins(cluster, rebuild)) {
+    const std::vector<const Dataset*> pieces = pieces_of(cluster, rebuild, *joined);
+    if (std::ranges::any_of(pieces, [](const Dataset* piece) { return is_unreadable(*piece); }))
+      continue;
+    wanted.insert(joined->id());
+    for (const Dataset* piece : pieces) wanted.insert(piece->id());
+    if (rebuild.life().is_active() && pieces_reach(cluster, *joined) == joined->id().step)
+      write_shards(cluster, rebuild, *joined, pieces);
+  }
+  std::erase_if(rebuild.keeping.pieces_to,
+                [&](const auto& each) { return !wanted.contains(each.first); });
+  for (const DatasetId& piece : kept_datasets(cluster, rebuild.id, DatasetKind::records))
+    if (!wanted.contains(piece)) stop_keeping(cluster, piece);
+}
+
+}  // namespace millrace::leader
