@@ -12,6 +12,9 @@ writer also takes a numbered turn in the bucket (`PlaceLock`), and checks it bef
 As in a folder, a writer that is frozen for over 20 s loses its turn. A request that it had already begun can still
 arrive.
 
+The first version once refused the successor of a killed archive, in one of eight seeds of the mixed test. A turn that
+arrives after the listing gives that refusal, so one from the same staging folder is now passed over (`the_late_request`).
+
 **Test.** `of_two_jobs_exports` and `a_second_writer_is_refused` in `test_results_in_s3.py`.
 
 **Cost.** Two small reads for each file, and three small requests every 4 s. After a kill or a failure, a command from

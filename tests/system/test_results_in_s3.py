@@ -209,6 +209,21 @@ def test_a_second_writer_is_refused_and_the_first_goes_on(
         assert first.wait(120) == 0
 
 
+def test_the_late_request_of_a_killed_writer_does_not_refuse_the_next(server, cluster):
+    words, turn = ("export", 1, "--out", "s3://bucket/late"), "bucket/late/.turns/1-of-1."
+    spoil(server, b"/summary.json")
+    cluster.command(*words, env=server.environment(), status=1)
+    server.mend()
+    has_come, may_pass = hold_up(server, b"1-of-1.2")
+    with background(*words, "--cluster", cluster.folder, env=server.environment()) as export:
+        wait_until(has_come.is_set)
+        holds_up = server.holds_up
+        server.holds_up = lambda data: b"UNSIGNED-PAYLOAD" not in data and holds_up(data)
+        server.send("PUT", f"{turn}2", server.send("GET", f"{turn}1"))
+        may_pass.set()
+        assert export.wait(120) == 0
+
+
 def test_of_two_jobs_exports_that_find_a_prefix_empty_one_gets_it(server, cluster, tmp_path):
     cluster.wait_for(cluster.submit(tmp_path / "case.toml"))
     words = "--out", "s3://bucket/race", "--cluster", cluster.folder, "--staging"

@@ -41,7 +41,12 @@ std::unique_ptr<PlaceLock> PlaceLock::try_take(const Place& place, const std::st
   while (found.contains(file_of(turn))) ++turn;
   if (turn > 1 && !is_over(place, file_of(turn - 1), seat)) return nullptr;
   const std::string head = fmt::format("{}\n{}\n", seat, to_hex(random_bytes(8)));
-  if (text_of(place.write_if_absent(file_of(turn), bytes_of(head))) != head) return nullptr;
+  for (;; ++turn) {
+    const Bytes holder = place.write_if_absent(file_of(turn), bytes_of(head));
+    if (text_of(holder) == head) break;
+    // The request of one that was killed may have arrived only now.
+    if (!text_of(holder).starts_with(seat + "\n")) return nullptr;
+  }
   return std::unique_ptr<PlaceLock>(new PlaceLock(place, file_of(turn), file_of(turn + 1), head));
 }
 
