@@ -12,10 +12,6 @@ namespace millrace::inline analysis {
 struct Observers::State {
   State(Case wanted, Team& own_team) : settings(std::move(wanted)), team(own_team) {}
 
-  void finish_sample() {
-    sampler_guard.change([&] { sampler.finish(); });
-  }
-
   // The same on every rank.
   Convergence convergence() {
     Convergence found = convergence_of_planes();
@@ -35,7 +31,7 @@ struct Observers::State {
   }
 
   Convergence convergence_of_planes() {
-    finish_sample();
+    sampler.finish();
     return judge(
         settings, sampler.windows(),
         [&](Statistic statistic) { return sampler.sums_of(statistic); },
@@ -52,7 +48,6 @@ struct Observers::State {
   Team& team;
   Sampler sampler{settings, team};
   Recorder recorder{settings, team};
-  ChecksumGuard sampler_guard{[this] { return sampler.checksum(); }, "a sample for the statistics"};
   ChecksumGuard recorder_guard{[this] { return recorder.checksum(); },
                                "a sample for the planes and probes"};
   PressureMean pressure_mean{settings.grid, team};
@@ -74,8 +69,7 @@ Observers::~Observers() = default;
 void Observers::restore(ByteView scalars, ArraySource& arrays) {
   ObservedSummary summary = ObservedSummary::decoded(scalars);
   state_->was_rounded = summary.was_rounded;
-  state_->sampler_guard.change(
-      [&] { state_->sampler.restore(std::move(summary.windows), arrays); });
+  state_->sampler.restore(std::move(summary.windows), arrays);
 }
 
 double Observers::output_until(const Flow& flow) const {
@@ -91,7 +85,7 @@ void Observers::begin(const Flow& flow) {
 void Observers::observe(const Flow& flow) {
   const Profile::Phase phase(state_->team.profile, "statistics");
   const Index windows = state_->sampler.windows().count();
-  state_->sampler_guard.change([&] { state_->sampler.observe(flow); });
+  state_->sampler.observe(flow);
   // Judged as each window opens, and not at saves, so that the last step is always the same.
   state_->ends_job = state_->settings.time.until_converged &&
                      state_->sampler.windows().count() != windows &&
@@ -138,7 +132,7 @@ ObservedState Observers::state(const Flow& flow) {
 }
 
 ObservedState Observers::carry() {
-  state_->finish_sample();
+  state_->sampler.finish();
   ObservedState observed{.scalars = ObservedSummary{state_->sampler.windows()}.encoded(),
                          .arrays = state_->sampler.arrays()};
   state_->recorder_guard.change(
@@ -154,7 +148,6 @@ void Observers::take_over(ByteView scalars, ByteView records_scalars, ArraySourc
 }
 
 void Observers::verify() {
-  state_->sampler_guard.verify();
   state_->recorder_guard.verify();
   state_->sampler.verify_sums();
   state_->recorder.verify_records();

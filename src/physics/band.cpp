@@ -35,14 +35,14 @@ Band::Band(const Case& settings, double longest_step, std::optional<Index> scala
     : grid_(settings.grid),
       viscosity_(scalar ? settings.scalars[*scalar].diffusivity(settings.flow)
                         : settings.flow.viscosity) {
-  std::ranges::transform(walls_of(settings), mirrors_.begin(), [&](const Wall& wall) {
-    return (scalar ? wall.scalars[*scalar] : wall.ghosts[kU]).mirror;
+  mirrors_ = tabulate(2, [&, walls = walls_of(settings)](Index side) {
+    return (scalar ? walls[side].scalars[*scalar] : walls[side].ghosts[kU]).mirror;
   });
   const Index ny = grid_.ny();
   joins_ = tabulate(ny + 1, [&](Index j) -> std::uint8_t {
     const double length =
         std::min(grid_.dy(std::max<Index>(j - 1, 0)), grid_.dy(std::min(j, ny - 1)));
-    return 4 * viscosity_ * longest_step > kExplicitInY * length * length ? 1 : 0;
+    return 4 * viscosity() * longest_step > kExplicitInY * length * length ? 1 : 0;
   });
 
   // Thomas's algorithm for (1 - b h nu d2/dy2) W = 1.
@@ -71,7 +71,7 @@ Band::Band(const Case& settings, double longest_step, std::optional<Index> scala
 
 Links Band::implicit_links(int component, Index j) const {
   const Links all = links_in_y(grid_, component, j);
-  return {joins(j) ? viscosity_ * all.below : 0, joins(j + 1) ? viscosity_ * all.above : 0};
+  return {joins(j) ? viscosity() * all.below : 0, joins(j + 1) ? viscosity() * all.above : 0};
 }
 
 Links Band::pressure_links(Index j) const {
@@ -82,7 +82,7 @@ Links Band::pressure_links(Index j) const {
 double Band::explicit_rate(int component, Index j) const {
   const Links all = links_in_y(grid_, component, j);
   const double in_y = (joins(j) ? 0 : all.below) + (joins(j + 1) ? 0 : all.above);
-  return viscosity_ * (4 / (grid_.dx() * grid_.dx()) + 4 / (grid_.dz() * grid_.dz()) + 2 * in_y);
+  return viscosity() * (4 / (grid_.dx() * grid_.dx()) + 4 / (grid_.dz() * grid_.dz()) + 2 * in_y);
 }
 
 double Band::link_to_walls(int component, Index j) const {

@@ -1,7 +1,7 @@
 // The band: the cells at each wall that are too thin for explicit viscosity in y.
 #pragma once
 
-#include "base/table.hpp"
+#include "base/constant.hpp"
 #include "physics/walls.hpp"
 
 namespace millrace::inline physics {
@@ -22,7 +22,7 @@ class Band {
   // and its diffusivity as the viscosity.
   Band(const Case& settings, double longest_step, std::optional<Index> scalar = std::nullopt);
 
-  double viscosity() const { return viscosity_; }
+  double viscosity() const { return *viscosity_; }
 
   // Whether viscosity is implicit between planes j - 1 and j, for j in [0, ny].
   bool joins(Index j) const { return joins_[j] != 0; }
@@ -42,8 +42,8 @@ class Band {
 
  private:
   const Grid& grid_;
-  double viscosity_;
-  std::array<double, 2> mirrors_{};  // of the walls' ghosts
+  Constant<double> viscosity_;
+  Table<double> mirrors_;  // of the walls' ghosts
   Table<std::uint8_t> joins_;
   Table<double> weight_;
 };

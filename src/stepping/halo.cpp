@@ -160,7 +160,7 @@ void Halo<Real>::send_messages(Index chunk, int thread) {
     if (neighbour.held.empty())
       block_.team.mesh.send(neighbour.rank, neighbour.out.tag, std::move(message));
     else
-      neighbour.held[chunk] = std::move(message);
+      neighbour.held[chunk].push(std::move(message));
   }
 }
 
@@ -170,9 +170,8 @@ void Halo<Real>::send_held() {
   for (const Neighbour& neighbour : neighbours_)
     if (neighbour.part == HaloPart::across_x && neighbour.planes_awaited > 0) return;
   for (Neighbour& neighbour : neighbours_)
-    for (Message& message : neighbour.held)
-      if (message.allocated())
-        block_.team.mesh.send(neighbour.rank, neighbour.out.tag, std::move(message));
+    for (CheckedQueue& held : neighbour.held)
+      if (!held.empty()) block_.team.mesh.send(neighbour.rank, neighbour.out.tag, held.pop());
 }
 
 // A sender cuts its planes into chunks to suit its threads, and sends them in any order.

@@ -83,7 +83,7 @@ class Halo {
     Rank rank;
     HaloPart part;  // the first that includes its ghosts
     Stream out, in;
-    std::vector<Message> held;  // for each chunk
+    std::vector<CheckedQueue> held;  // for each chunk
     Index planes_awaited = 0;
   };
   struct Arrival {

@@ -75,6 +75,7 @@ class Integrator {
   const bool one_solve_ = block.team.layout.scheme == Scheme::rk3_one_solve;
   const StepSize step_size_{settings};
   const DivergenceLimit divergence_limit_{settings};
+  const std::array<TableEntry, 2> checked_{entry_for(step_size_), entry_for(divergence_limit_)};
   const Band band_{settings, step_size_.longest()};
 
   std::vector<Field<Real>> arrays_;

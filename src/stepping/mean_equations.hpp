@@ -32,6 +32,7 @@ class MeanEquations {
 
  private:
   const Case& settings_;
+  const TableEntry checked_ = entry_for(walls);
   WallConditions conditions_;
 };
 

@@ -9,7 +9,6 @@ StageWeights::StageWeights(const Grid& grid, const Band& band)
       implicit(grid.ny()),
       fastest_explicit_v(grid.ny()),
       grid_(grid),
-      viscosity_(band.viscosity()),
       band_(band) {}
 
 void StageWeights::prepare(const StageTask& given) {
@@ -74,10 +73,11 @@ MomentumWeights::AtHeight StageWeights::weigh_height(int component, Index j,
   const double step = task.stage.rate * task.dt;
   const Links all = links_in_y(grid_, component, j);
   const Links band = band_.implicit_links(component, j);
-  const double in_x = step * viscosity_ * s.per_dx * s.per_dx;
-  const double in_z = step * viscosity_ * s.per_dz * s.per_dz;
-  const Sides in_y{step * viscosity_ * all.below - (on_older + on_next) * task.dt * band.below,
-                   step * viscosity_ * all.above - (on_older + on_next) * task.dt * band.above};
+  const double in_x = step * band_.viscosity() * s.per_dx * s.per_dx;
+  const double in_z = step * band_.viscosity() * s.per_dz * s.per_dz;
+  const Sides in_y{
+      step * band_.viscosity() * all.below - (on_older + on_next) * task.dt * band.below,
+      step * band_.viscosity() * all.above - (on_older + on_next) * task.dt * band.above};
   return {.advect_y = step * (component == kV ? s.per_gap : s.per_dy) / 4,
           .linear = {{{in_x, in_x}, in_y, {in_z, in_z}}},
           .older = {on_older * task.dt * band.below, on_older * task.dt * band.above}};

@@ -48,7 +48,6 @@ struct StageWeights {
   ImplicitRow weigh_implicit(int component, Index j) const;
 
   const Grid& grid_;
-  double viscosity_;
   const Band& band_;
 };
 

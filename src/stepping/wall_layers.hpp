@@ -31,6 +31,7 @@ class WallLayers {
   const Block& block_;
   RestingSums<Real>& sums_;
   const Walls walls_;
+  const TableEntry checked_ = entry_for(walls_);
   const Index fields_;
   WallConditions conditions_;
 };

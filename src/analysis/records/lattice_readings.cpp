@@ -1,5 +1,6 @@
 #include "analysis/records/lattice_readings.hpp"
 
+#include <atomic>
 #include <numeric>
 
 #include "analysis/records/readings.hpp"
@@ -223,8 +224,8 @@ void LatticeReadings::read_line(const Flow& flow, Index quantity, Index j, Index
   }
 }
 
-void LatticeReadings::read(const Flow& flow, double time, ThreadPool& threads,
-                           std::span<double> into) const {
+BitSum<double> LatticeReadings::read(const Flow& flow, double time, ThreadPool& threads,
+                                     std::span<double> into) const {
   const Box& block = flow.u.box();
   const LatticeAxis nodes = first_nodes(time);
   const std::array cubics{Cubic::evenly_spaced(origin_at(time)),
@@ -232,6 +233,7 @@ void LatticeReadings::read(const Flow& flow, double time, ThreadPool& threads,
   const auto read_nodes = flow.u.form().is_float ? &LatticeReadings::read_line<float>
                                                  : &LatticeReadings::read_line<double>;
   const Index heights = lattice_.y.count;
+  std::atomic<BitSum<double>> bits = 0;
   Index image = -settings_.grid.nx;
   for (const Box& part : parts_of(block, time)) {
     image += settings_.grid.nx;
@@ -246,6 +248,7 @@ void LatticeReadings::read(const Flow& flow, double time, ThreadPool& threads,
       thread_local std::vector<double> line;
       line.resize(block.x.size() + 2 * kNodes);
       const Index z = part.z.begin + row;
+      BitSum<double> of_row = 0;
       for (Index y = 0; y < heights; ++y)
         for (Index quantity = 0; quantity < part.y.end; ++quantity) {
           std::fill_n(line.begin(), reach.size(), 0);
@@ -257,12 +260,16 @@ void LatticeReadings::read(const Flow& flow, double time, ThreadPool& threads,
           const auto& [first, weights] = cubics[is_on_faces ? 1 : 0];
           const double* node = &line[first - nodes.first];
           double* const value = values.line(quantity, z) + y;
-          for (Index n = 0; n < points.size(); ++n)
+          for (Index n = 0; n < points.size(); ++n) {
             value[n * heights] =
                 std::inner_product(weights.begin(), weights.end(), node + n * nodes.stride, 0.0);
+            of_row += bits_of(value[n * heights]);
+          }
         }
+      bits += of_row;
     });
   }
+  return bits;
 }
 
 std::uint64_t LatticeReadings::checksum() const {

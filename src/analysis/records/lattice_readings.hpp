@@ -3,6 +3,7 @@
 
 #include "analysis/cubic.hpp"
 #include "analysis/records/records.hpp"
+#include "base/bit_sum.hpp"
 #include "case/lattice.hpp"
 #include "stepping/simulation.hpp"
 
@@ -26,8 +27,9 @@ class LatticeReadings {
   RecordParts parts_of(const Box& block, double time) const;
   // In all of its parts, at any time.
   Index most_values_of(const Box& block) const;
-  // The parts one after another.
-  void read(const Flow& flow, double time, ThreadPool& threads, std::span<double> into) const;
+  // The parts one after another. Returns the sum of their bits, as they were written.
+  BitSum<double> read(const Flow& flow, double time, ThreadPool& threads,
+                      std::span<double> into) const;
 
   std::uint64_t checksum() const;
 

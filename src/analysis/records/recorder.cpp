@@ -102,6 +102,7 @@ Recorder::Recorder(const Case& settings, Team& team)
   if (!index_.probes.empty()) add_probes();
   for (Track& track : tracks_) track.most_kept_at_x = std::ranges::max(track.kept_at_x);
   for (Track& track : tracks_) track.series.capacity = capacity_for(track);
+  planned_ = sum_of_plan();
 }
 
 // It shares the buffer with those that are sure to be recorded beside it, at a known ratio.
@@ -214,17 +215,20 @@ RecordParts Recorder::parts_of(const Track& track, Index x_place, double time) c
   return {track.still.empty() || std::ranges::any_of(track.still, is_near) ? track.block : Box{}};
 }
 
-void Recorder::read(const Track& track, const Flow& flow, double time,
-                    std::vector<double>& into) const {
+BitSum<double> Recorder::read(const Track& track, const Flow& flow, double time,
+                              std::vector<double>& into) const {
   into.reserve(track.lattice ? track.lattice->most_values_of(flow.u.box()) : track.block.size());
   Index size = 0;
   for (const Box& part : parts_of(track, team_.x_place(), time)) size += part.size();
   into.resize(size);
-  if (into.empty()) return;
+  if (into.empty()) return 0;
   if (track.lattice) return track.lattice->read(flow, time, team_.threads, into);
   const Readings readings(settings_, time);
-  if (track.plane == nullptr) return readings.of_probes(flow, probes_, track.variables, into);
-  readings.of_plane(flow, *track.plane, track.variables, into);
+  if (track.plane == nullptr)
+    readings.of_probes(flow, probes_, track.variables, into);
+  else
+    readings.of_plane(flow, *track.plane, track.variables, into);
+  return bit_sum(into);
 }
 
 void Recorder::record(Track& track, double time, std::span<const double> values) {
@@ -314,10 +318,12 @@ void Recorder::record_even_times(Index number, const Flow& flow) {
     read(track, flow, time, values_);
     const auto earlier = std::ranges::find(track.earlier, even, &Earlier::number);
     if (earlier != track.earlier.end()) {
-      const double share = (flow.time - time) / (flow.time - earlier_time_);
+      const double share = (flow.time - time) / (flow.time - earlier->time);
       const auto blend = [&](double now, double before) { return now + share * (before - now); };
       std::ranges::transform(values_, earlier->values, values_.begin(), blend);
-      pressure = blend(pressure, earlier_pressure_part_.value());
+      pressure = blend(pressure, earlier->pressure_part);
+      require_same_sum(earlier->sum(bit_sum(earlier->values)), earlier->written,
+                       "a plane or box that was read ahead");
     }
     record(track, time, values_);
     add_instant(flow.step, time, number, pressure);
@@ -334,12 +340,14 @@ void Recorder::read_ahead(const Flow& flow) {
     for (Earlier& earlier : track.earlier) {
       earlier.number = even < times.end ? even++ : -1;
       if (earlier.number < 0) continue;
-      read(track, flow, even_time(*track.plane, earlier.number), earlier.values);
-      pressure_part(flow);
+      const BitSum<double> bits =
+          read(track, flow, even_time(*track.plane, earlier.number), earlier.values);
+      earlier.pressure_part = pressure_part(flow);
+      earlier.time = flow.time;
+      earlier.written = earlier.sum(bits);
     }
   }
-  earlier_time_ = flow.time;
-  earlier_pressure_part_ = std::exchange(pressure_part_, std::nullopt);
+  pressure_part_.reset();
 }
 
 bool Recorder::full() const {
@@ -432,21 +440,31 @@ std::uint64_t Recorder::Series::checksum() const {
   return checksum_of(name, layers, z, x, single_precision, capacity, count);
 }
 
-std::uint64_t Recorder::Earlier::checksum() const {
-  return number < 0 ? checksum_of(number) : checksum_of(number, values);
+std::uint64_t Recorder::Earlier::sum(BitSum<double> of_values) const {
+  return checksum_of(number, of_values, time, pressure_part);
 }
 
-std::uint64_t Recorder::Track::checksum() const {
-  return checksum_of(variables, lattice ? lattice->checksum() : 0, block, still, shares, kept_at_z,
-                     kept_at_x, most_kept_at_x, series, earlier);
-}
+std::uint64_t Recorder::Track::checksum() const { return checksum_of(series, earlier); }
 
 std::uint64_t Recorder::checksum() const {
-  return checksum_of(index_.instants, index_.probes, probes_, tracks_, instants_, pressure_parts_,
-                     in_flight_, recorded_until_, earlier_time_, earlier_pressure_part_);
+  return checksum_of(index_.instants, tracks_, instants_, pressure_parts_, in_flight_,
+                     recorded_until_);
+}
+
+std::uint64_t Recorder::sum_of_plan() const {
+  std::uint64_t sum = checksum_of(index_.probes, index_.probe_every_steps, probes_);
+  for (const PlaneSettings& it : index_.planes)
+    sum = checksum_of(it.normal, it.position, it.every_steps, it.every_time, it.start_time,
+                      it.variables, it.single_precision, it.aligned, it.derived, it.ranges,
+                      it.stride, it.end_time, sum);
+  for (const Track& it : tracks_)
+    sum = checksum_of(it.variables, it.lattice ? it.lattice->checksum() : 0, it.block, it.still,
+                      it.shares, it.kept_at_z, it.kept_at_x, it.most_kept_at_x, sum);
+  return sum;
 }
 
 void Recorder::verify_records() {
+  require_same_sum(sum_of_plan(), planned_, "the settings of the planes and probes");
   for (const Series* series : all_series())
     require_same_sum(bit_sum(series->values), series->bits,
                      "the planes and probes since the last save");

@@ -41,7 +41,7 @@ class Recorder {
   std::vector<Index> counts();
   void restore(std::span<const Index> counts, ArraySource& arrays);
 
-  // Of all that rests between steps, but for the records, which are too large to read so often.
+  // Of the few numbers that change from step to step. All else has a sum of its own.
   std::uint64_t checksum() const;
   // Throws WrongBits.
   void verify_records();
@@ -73,8 +73,12 @@ class Recorder {
   struct Earlier {
     Index number = 0;  // of the even time, or -1 if it is not in use
     std::vector<double> values;
+    double time = 0;  // of that step
+    double pressure_part = 0;
+    std::uint64_t written = 0;  // its `sum`, then
 
-    std::uint64_t checksum() const;
+    std::uint64_t sum(BitSum<double> of_values) const;
+    std::uint64_t checksum() const { return number; }
   };
 
   // A plane, a box, or the probes in this block's range of z.
@@ -106,10 +110,13 @@ class Recorder {
   void add_lattice(const PlaneSettings& plane);
   Index capacity_for(const Track& track) const;
   void sum_pressure();
+  // Of what is to be recorded, and where.
+  std::uint64_t sum_of_plan() const;
 
   RecordParts parts_of(const Track& track, Index x_place, double time) const;
-  // Leaves `into` empty if this block has no part.
-  void read(const Track& track, const Flow& flow, double time, std::vector<double>& into) const;
+  // Leaves `into` empty if this block has no part. Returns the sum of its bits.
+  BitSum<double> read(const Track& track, const Flow& flow, double time,
+                      std::vector<double>& into) const;
   void record(Track& track, double time, std::span<const double> values);
   void record_even_times(Index number, const Flow& flow);
   void read_ahead(const Flow& flow);
@@ -126,14 +133,13 @@ class Recorder {
 
   std::vector<RecordedProbe> probes_;  // in this block's range of z
   std::vector<Track> tracks_;          // each plane, and then any probes
+  std::uint64_t planned_ = 0;
   Series instants_, pressure_parts_;
   std::vector<InFlight> in_flight_;
   std::vector<double> values_;
 
-  // Of the step before, and of this one.
-  double recorded_until_ = 0;  // of the even times
-  double earlier_time_ = 0;
-  std::optional<double> earlier_pressure_part_, pressure_part_;
+  double recorded_until_ = 0;            // of the even times
+  std::optional<double> pressure_part_;  // of the step that is being observed
 };
 
 }  // namespace millrace::inline analysis

@@ -22,7 +22,7 @@ void FlowSampler::add_rows(Statistic statistic, Index count, std::vector<Record>
   const auto row = [&](Index j) { return values_of(std::span(rows).subspan(j * count, count)); };
   threads_.for_each(ny, [&](Index j, int) {
     for (Index place = 0; place < count; ++place) rows[j * count + place] = sum(j, place);
-    for (double& value : row(j)) value *= per_cell_;
+    for (double& value : row(j)) value *= *per_cell_;
   });
   for (Index j = 0; j < ny; ++j) sums_.add(statistic, j, 0, row(j));
 }

@@ -7,6 +7,7 @@
 #include "analysis/statistics/flow_sums.hpp"
 #include "analysis/statistics/force_sums.hpp"
 #include "analysis/statistics/walls.hpp"
+#include "base/constant.hpp"
 
 namespace millrace::inline analysis {
 
@@ -28,11 +29,12 @@ class FlowSampler {
   ThreadPool& threads_;
   HeightSums& sums_;
   Index scalars_;
-  double per_cell_;
+  Constant<double> per_cell_;
   terms::Terms terms_;
   WallConditions conditions_;
-  Walls walls_;
-  std::vector<FrictionWall> friction_walls_;
+  const Walls walls_;
+  const TableEntry checked_ = entry_for(walls_);
+  Table<FrictionWall> friction_walls_;
 
   std::vector<ScalarMomentSums<>> scalar_moments_;
   std::vector<ScalarBudgetSums<>> scalar_budgets_;

@@ -1,6 +1,6 @@
 #include "analysis/sampling/height_sums.hpp"
 
-#include "base/checksum_of.hpp"
+#include "base/wrong_bits.hpp"
 #include "grid/kept_heights.hpp"
 
 namespace millrace::inline analysis {
@@ -36,6 +36,7 @@ HeightSums::Hop::Hop(const Case& settings, Team& team, std::vector<Rank> group, 
     }
   }
   values_.resize(size);
+  places_ = sum_of_places();
 }
 
 std::span<double> HeightSums::Hop::row(Statistic statistic, Index j) {
@@ -49,7 +50,12 @@ std::span<double> HeightSums::Hop::values_at(Row& place) {
   return values;
 }
 
-std::uint64_t HeightSums::Hop::checksum() const { return checksum_of(rows, outgoing_); }
+std::uint64_t HeightSums::Hop::sum_of_places() const {
+  std::uint64_t sum = 0;
+  for (const std::vector<Row>& of_statistic : rows)
+    for (const Row& place : of_statistic) sum = sum + place.start + place.width;
+  return sum;
+}
 
 void HeightSums::Hop::add(Index member, Statistic statistic, Index j, Index first,
                           std::span<const double> values) {
@@ -57,13 +63,19 @@ void HeightSums::Hop::add(Index member, Statistic statistic, Index j, Index firs
                   static_cast<double>(first), static_cast<double>(values.size())};
   std::vector<double>& parts = outgoing_[member];
   for (const std::span<const double> run :
-       {std::span<const double>(values_of_one(heading)), values})
+       {std::span<const double>(values_of_one(heading)), values}) {
+    added_ += bit_sum(run);
     parts.insert(parts.end(), run.begin(), run.end());
+  }
 }
 
 void HeightSums::Hop::send() {
   send_to_each(exchange_, [&](Index member) { return mesh_.copy_of(outgoing_[member]); });
-  for (std::vector<double>& parts : outgoing_) parts.clear();
+  for (std::vector<double>& parts : outgoing_) {
+    added_ -= bit_sum(parts);
+    parts.clear();
+  }
+  require_same_sum(added_, 0, kWaitingSample);
 }
 
 void HeightSums::Hop::receive() {
@@ -84,6 +96,7 @@ void HeightSums::Hop::receive() {
                                                     std::max(place.touched.end, part.end)};
     }
   received_.clear();
+  require_same_sum(sum_of_places(), places_, kWaitingSample);
 }
 
 HeightSums::HeightSums(const Case& settings, Team& team)
@@ -99,8 +112,6 @@ Rank HeightSums::keeper_of(Index j) const { return keeper_of_height(layout_, j, 
 void HeightSums::add(Statistic statistic, Index j, Index first, std::span<const double> values) {
   along_x_.add(layout_.x_place(keeper_of(j)), statistic, j, first, values);
 }
-
-std::uint64_t HeightSums::checksum() const { return checksum_of(along_x_, along_z_); }
 
 void HeightSums::send() { along_x_.send(); }
 

@@ -5,9 +5,13 @@
 #include <vector>
 
 #include "analysis/statistics/kinds.hpp"
+#include "base/bit_sum.hpp"
 #include "messages/all_to_all.hpp"
 
 namespace millrace::inline analysis {
+
+// As WrongBits takes it. Each part of a sample is checked after its last use.
+inline constexpr const char* kWaitingSample = "a sample for the statistics";
 
 // Sends `message_for(member)` to each member, beginning with the next so that none is swamped.
 template <class Make>
@@ -44,9 +48,6 @@ class HeightSums {
   // Of a height that this rank keeps, until the next `receive`. The keeper may change it.
   std::span<double> total(Statistic statistic, Index j) { return along_z_.row(statistic, j); }
 
-  // Of what rests between those calls.
-  std::uint64_t checksum() const;
-
  private:
   // One exchange, and the rows in which its parts meet.
   class Hop {
@@ -58,7 +59,6 @@ class HeightSums {
     void send();
     void receive();
     std::span<double> row(Statistic statistic, Index j);
-    std::uint64_t checksum() const;
 
     struct Row {
       Index start = 0, width = 0;
@@ -70,10 +70,13 @@ class HeightSums {
 
    private:
     std::span<double> values_at(Row& place);
+    std::uint64_t sum_of_places() const;
 
     Mesh& mesh_;
     AllToAll exchange_;
     std::vector<std::vector<double>> outgoing_;
+    BitSum<double> added_ = 0;  // the bits that `outgoing_` was given
+    std::uint64_t places_ = 0;
     std::vector<Message> received_;
     std::vector<double> values_;
   };

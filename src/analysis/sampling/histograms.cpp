@@ -4,6 +4,7 @@
 
 #include "analysis/statistics/spectra.hpp"
 #include "base/checksum_of.hpp"
+#include "base/wrong_bits.hpp"
 
 namespace millrace::inline analysis {
 
@@ -21,53 +22,65 @@ Histograms::Histograms(const Case& settings, ThreadPool& threads)
     histograms_.push_back({has_wave ? Statistic::wall_wave_pdfs : Statistic::wall_shear_pdfs,
                            wall.cell, has_wave ? 0 : 1, Variable::w, wall.cell, wall.w, scale});
   }
+  for (Histogram& histogram : histograms_) histogram.written = histogram.checksum();
 }
 
 void Histograms::read(const Flow& flow) {
   wave_.set_time(flow.time);
   threads_.for_each(std::ssize(histograms_), [&](Index task, int) {
     Histogram& histogram = histograms_[task];
-    const Box plane{{histogram.plane, histogram.plane + 1}, flow.u.box().z, flow.u.box().x};
-    histogram.values.resize(plane.size());
-    const View values = View::packed(histogram.values.data(), plane);
-    copy_overlap(field_of(flow, histogram.variable), values);
-    if (histogram.statistic == Statistic::velocity_pdfs) return;
-    const auto [u, w] = wall_velocity_at(settings_, histogram.plane == 0 ? 0 : 1, flow.time);
-    if (drives_of(settings_).walls.at(histogram.plane == 0 ? 0 : 1))
-      histogram.origin = histogram.variable == Variable::u ? u - settings_.flow.frame_velocity : w;
-    if (histogram.statistic != Statistic::wall_wave_pdfs) return;
-    for (Index k = plane.z.begin; k < plane.z.end; ++k)
-      for (Index i = plane.x.begin; i < plane.x.end; ++i)
-        values(histogram.plane, k, i) -= wave_.at(i);
+    histogram.verify();
+    read(flow, histogram);
+    histogram.written = histogram.checksum();
   });
+}
+
+void Histograms::read(const Flow& flow, Histogram& histogram) const {
+  const Box plane{{histogram.plane, histogram.plane + 1}, flow.u.box().z, flow.u.box().x};
+  histogram.values.resize(plane.size());
+  const View values = View::packed(histogram.values.data(), plane);
+  copy_overlap(field_of(flow, histogram.variable), values);
+  if (histogram.statistic == Statistic::velocity_pdfs) return;
+  const auto [u, w] = wall_velocity_at(settings_, histogram.plane == 0 ? 0 : 1, flow.time);
+  if (drives_of(settings_).walls.at(histogram.plane == 0 ? 0 : 1))
+    histogram.origin = histogram.variable == Variable::u ? u - settings_.flow.frame_velocity : w;
+  if (histogram.statistic != Statistic::wall_wave_pdfs) return;
+  for (Index k = plane.z.begin; k < plane.z.end; ++k)
+    for (Index i = plane.x.begin; i < plane.x.end; ++i)
+      values(histogram.plane, k, i) -= wave_.at(i);
 }
 
 void Histograms::add(std::span<const PlaneMeans> means, std::span<const PlaneVariances> variances,
                      HeightSums& sums) {
   threads_.for_each(std::ssize(histograms_), [&](Index task, int) {
-    auto& [statistic, j, place, variable, plane, origin, scale, values, shares] = histograms_[task];
-    if (statistic == Statistic::velocity_pdfs) {
-      origin = means[plane][index_of(variable)];
-      scale = 1 / (kVelocityPdfReach * std::sqrt(variances[plane][index_of(variable)]));
+    Histogram& histogram = histograms_[task];
+    double origin = histogram.origin, scale = histogram.scale;
+    if (histogram.statistic == Statistic::velocity_pdfs) {
+      const Index variable = index_of(histogram.variable);
+      origin = means[histogram.plane][variable];
+      scale = 1 / (kVelocityPdfReach * std::sqrt(variances[histogram.plane][variable]));
     }
+    auto& shares = histogram.shares;
     shares = {};
-    for (const double value : values)
+    for (const double value : histogram.values)
       if (const double bin = ((value - origin) * scale + 1) * (kPdfBins / 2.0);
           bin >= 0 && bin < kPdfBins)
         ++shares[static_cast<Index>(bin)];
-    values.clear();
+    histogram.verify();
+    histogram.values.clear();
+    histogram.written = histogram.checksum();
     for (double& share : shares) share /= static_cast<double>(grid_.nx * grid_.nz);
   });
   for (const Histogram& histogram : histograms_)
     sums.add(histogram.statistic, histogram.j, histogram.place * kPdfBins, histogram.shares);
 }
 
-std::uint64_t Histograms::checksum() const {
-  std::uint64_t sum = 0;
-  for (const Histogram& it : histograms_)
-    sum = checksum_of(it.statistic, it.j, it.place, it.variable, it.plane, it.origin, it.scale,
-                      it.values, sum);
-  return sum;
+std::uint64_t Histograms::Histogram::checksum() const {
+  return checksum_of(statistic, j, place, variable, plane, origin, scale, values);
+}
+
+void Histograms::Histogram::verify() const {
+  require_same_sum(checksum(), written, kWaitingSample);
 }
 
 }  // namespace millrace::inline analysis

@@ -18,11 +18,9 @@ class Histograms {
 
   // Copies the planes, to be binned once their means and variances are known.
   void read(const Flow& flow);
-  // Both have every height.
+  // Both have every height. Throws WrongBits.
   void add(std::span<const PlaneMeans> means, std::span<const PlaneVariances> variances,
            HeightSums& sums);
-  // Of what rests between those calls.
-  std::uint64_t checksum() const;
 
  private:
   // The values of one plane, binned as (value - origin) * scale, from -1 to 1.
@@ -34,7 +32,13 @@ class Histograms {
     double origin = 0, scale = 0;
     std::vector<double> values;  // empty unless they wait to be binned
     std::array<double, kPdfBins> shares{};
+    std::uint64_t written = 0;  // its `checksum`, at the last change
+
+    std::uint64_t checksum() const;
+    void verify() const;
   };
+
+  void read(const Flow& flow, Histogram& histogram) const;
 
   const Case& settings_;
   const Grid& grid_;

@@ -1,6 +1,7 @@
 #include "analysis/sampling/line_spectra.hpp"
 
 #include "base/checksum_of.hpp"
+#include "base/wrong_bits.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -47,6 +48,7 @@ LineSpectra::LineSpectra(SpectraRecipe recipe, Along axis, const Case& settings,
           typical_lines * signals_ * coding_.bytes(length_) /
               (team.layout.ranks() * (axis == Along::x ? team.layout.in_x() : team.layout.in_z()))),
       line_counts_(members()),
+      written_(members()),
       workspaces_(team.threads.size()) {
   for (FftWorkspace& work : workspaces_) {
     work.lines.resize(LineBatch::kMostLines * signals_ * length_);
@@ -60,7 +62,7 @@ Range LineSpectra::cells_of(Index member) const {
 }
 
 void LineSpectra::clear_lines(Index lines_in_plane) {
-  lines_in_plane_ = lines_in_plane;
+  chosen_ = lines_in_plane_ = lines_in_plane;
   batches_.clear();
   starts_.clear();
   own_.clear();
@@ -74,6 +76,7 @@ void LineSpectra::choose_lines(Index member, Index j, Range cells, Index stride)
     batches_.push_back({member, j, first, count, stride});
     starts_.push_back(line_counts_[member]);
     line_counts_[member] += count;
+    chosen_ = checksum_of(batches_.back(), starts_.back(), chosen_);
   }
 }
 
@@ -96,17 +99,31 @@ void LineSpectra::read(const Flow& flow) {
         coding_.encode(piece, std::exchange(code, code + bytes));
       }
   });
+  for (Index member = 0; member < members(); ++member)
+    written_[member] = checksum(messages_[member].bytes());
 }
 
-std::uint64_t LineSpectra::checksum() const {
-  std::uint64_t sum = checksum_of(recipe_.signals, recipe_.products, lines_in_plane_, batches_,
-                                  starts_, line_counts_, own_);
-  for (const Message& message : messages_) sum = checksum_of(message.bytes(), sum);
+std::uint64_t LineSpectra::sum_of_messages() const {
+  std::uint64_t sum = 0;
+  for (const Message& message : messages_) sum = checksum(message.bytes(), sum);
   return sum;
 }
 
+void LineSpectra::verify_lines() const {
+  std::uint64_t sum = lines_in_plane_;
+  auto own = own_.begin();
+  for (Index n = 0; n < std::ssize(batches_); ++n) {
+    sum = checksum_of(batches_[n], starts_[n], sum);
+    if (own != own_.end() && *own == n && batches_[n].member == own_place()) ++own;
+  }
+  if (sum != chosen_ || own != own_.end()) throw WrongBits(kWaitingSample);
+}
+
 void LineSpectra::send() {
-  send_to_each(exchange_, [&](Index member) { return std::move(messages_[member]); });
+  send_to_each(exchange_, [&](Index member) {
+    require_same_sum(checksum(messages_[member].bytes()), written_[member], kWaitingSample);
+    return std::move(messages_[member]);
+  });
   messages_.clear();
 }
 
@@ -146,11 +163,14 @@ void LineSpectra::transform(std::span<const PlaneMeans> shifts, HeightSums& sums
   const Index modes = modes_of(length_), width = recipe_.spectra() * modes;
   const Index tasks = std::ssize(own_);
   receive_from_each(exchange_, messages_);
+  const std::uint64_t received = sum_of_messages();
   energies_.assign(tasks * width, 0);
   if (kept != nullptr) kept->resize(line_counts_[own_place()] * signals_ * modes);
   team_.threads.for_each(tasks, [&](Index task, int thread) {
     transform_batch(task, shifts, workspaces_[thread], kept != nullptr ? kept->data() : nullptr);
   });
+  require_same_sum(sum_of_messages(), received, kWaitingSample);
+  verify_lines();
   messages_.clear();
 
   const double scale = 1 / static_cast<double>(length_ * length_ * lines_in_plane_);

@@ -9,6 +9,7 @@
 #include "analysis/sampling/height_sums.hpp"
 #include "analysis/sampling/line_coding.hpp"
 #include "analysis/statistics/spectra.hpp"
+#include "base/table.hpp"
 #include "kernels/fft/real_fft.hpp"
 
 namespace millrace::inline analysis {
@@ -29,8 +30,8 @@ struct SignalProduct {
 
 struct SpectraRecipe {
   Statistic statistic;
-  std::vector<LineSignal> signals;
-  std::vector<SignalProduct> products;
+  Table<LineSignal> signals;
+  Table<SignalProduct> products;
 
   Index spectra() const { return products.back().spectrum + 1; }
 };
@@ -66,18 +67,19 @@ class LineSpectra {
   void choose_lines(Index member, Index j, Range cells, Index stride = 1);
   const std::vector<LineBatch>& batches() const { return batches_; }
 
-  // Every rank calls these three in turn. The first copies the lines' fluctuations.
+  // Every rank calls these three in turn. The first copies the lines' fluctuations, and the others
+  // throw WrongBits.
   void read(const Flow& flow);
   void send();
   // The spectra are those of the fluctuations plus `shifts`, which has every height. If `modes` is
   // given, it gets this member's without the shifts, by line, signal and wavenumber.
   void transform(std::span<const PlaneMeans> shifts, HeightSums& sums,
                  std::vector<std::complex<double>>* modes = nullptr);
-  // Of what rests between those calls.
-  std::uint64_t checksum() const;
 
  private:
   Range cells_of(Index member) const;
+  std::uint64_t sum_of_messages() const;
+  void verify_lines() const;
   void transform_batch(Index task, std::span<const PlaneMeans> shifts, FftWorkspace& work,
                        std::complex<double>* kept);
 
@@ -96,7 +98,9 @@ class LineSpectra {
   std::vector<Index> starts_;       // of each batch, among its member's lines
   std::vector<Index> line_counts_;  // of each member
   std::vector<Index> own_;          // this member's batches
+  std::uint64_t chosen_ = 0;        // a sum of the lines, as they were chosen
   std::vector<Message> messages_;
+  std::vector<std::uint64_t> written_;  // the checksum of each, as it was read
   std::vector<FftWorkspace> workspaces_;
   std::vector<double> energies_;  // of each own batch
 };

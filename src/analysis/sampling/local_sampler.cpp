@@ -5,6 +5,7 @@
 
 #include "analysis/sampling/height_sums.hpp"
 #include "analysis/statistics/flow_sums.hpp"
+#include "base/checksum_of.hpp"
 #include "case/terms/term.hpp"
 #include "grid/view_sums.hpp"
 
@@ -293,7 +294,12 @@ void LocalSampler::restore(ArraySource& arrays) {
 
 NamedArray LocalSampler::array() { return {shape_.array, ConstView(sums())}; }
 
+std::uint64_t LocalSampler::sum_of_plan() const {
+  return checksum_of(shape_.wanted, shape_.places, shape_.windows_in_slot, kept_, by_x_, shifts_);
+}
+
 void LocalSampler::verify() const {
+  require_same_sum(sum_of_plan(), planned_, "the settings of an average");
   require_same_sum(bit_sum(sums_.span()), std::reduce(bits_.begin(), bits_.end()),
                    "the sums of an average");
 }

@@ -58,6 +58,7 @@ class LocalSampler {
   void sum_along_z(const View& lines);
   void keep(const View& lines, Index j, double time, Index slot, double weight);
   View sums() { return View::packed(sums_.data(), shape_.in_array(kept_)); }
+  std::uint64_t sum_of_plan() const;
   // Calls `body`, which changes these values at the height j, and no others.
   void change(Index j, std::span<const double> values, const auto& body);
 
@@ -70,6 +71,7 @@ class LocalSampler {
   Index columns_ = by_x_ ? settings_.grid.nx : 1;
   Box kept_ = shape_.places_of(team_.layout, team_.rank());
   bool shifts_ = shape_.wanted.keeps_x && settings_.flow.frame_velocity != 0;
+  std::uint64_t planned_ = sum_of_plan();
   Index heights_in_round_;
 
   AllToAll along_x_, along_z_;

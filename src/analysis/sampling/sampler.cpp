@@ -15,21 +15,21 @@ using enum LineSignal::Place;
 using enum Variable;
 
 // v's spectrum is the mean of its two faces', as its variance is.
-const SpectraRecipe kSpectra{Statistic::spectra,
-                             {{u}, {v}, {v, upper_face}, {w}, {p}},
-                             {{0, 0, 0}, {1, 1, 1, 0.5}, {1, 2, 2, 0.5}, {2, 3, 3}, {3, 4, 4}}};
+const SpectraRecipe kSpectra{
+    Statistic::spectra, std::vector<LineSignal>{{u}, {v}, {v, upper_face}, {w}, {p}},
+    std::vector<SignalProduct>{{0, 0, 0}, {1, 1, 1, 0.5}, {1, 2, 2, 0.5}, {2, 3, 3}, {3, 4, 4}}};
 const SpectraRecipe kSpectrograms{
-    Statistic::spectrograms,
-    {{u}, {v}, {w}, {p}, {u, at_v}},
-    {{0, 0, 0}, {1, 1, 1}, {2, 2, 2}, {3, 3, 3}, {kCospectrum, 4, 1}}};
+    Statistic::spectrograms, std::vector<LineSignal>{{u}, {v}, {w}, {p}, {u, at_v}},
+    std::vector<SignalProduct>{{0, 0, 0}, {1, 1, 1}, {2, 2, 2}, {3, 3, 3}, {kCospectrum, 4, 1}}};
 
 SpectraRecipe of_scalars(Statistic statistic, const Case& settings) {
-  SpectraRecipe recipe{statistic};
+  std::vector<LineSignal> signals;
+  std::vector<SignalProduct> products;
   for (Index n = 0; n < std::ssize(settings.scalars); ++n) {
-    recipe.signals.push_back({scalar_variable(n)});
-    recipe.products.push_back({n, n, n});
+    signals.push_back({scalar_variable(n)});
+    products.push_back({n, n, n});
   }
-  return recipe;
+  return {statistic, std::move(signals), std::move(products)};
 }
 
 // The steps from a sample to each of its hops, if the next sample leaves that many. What one hop
@@ -129,8 +129,10 @@ Sampler::Sampler(const Case& settings, Team& team)
 }
 
 void Sampler::restore(Windows windows, ArraySource& arrays) {
-  windows_ = std::move(windows);
-  windows_.reserve();
+  guard_.change([&] {
+    windows_ = std::move(windows);
+    windows_.reserve();
+  });
   for (WindowSums& sums : kept_) sums.restore(arrays, windows_);
   if (windows_.count() == 0) return;
   for (LocalSampler& local : locals_) local.restore(arrays);
@@ -146,6 +148,7 @@ void Sampler::observe(const Flow& flow) {
   if (with_rounding(flow.time) >= windows_.start_time &&
       windows_.samples_step(settings_, flow.step, flow.time, weight))
     sample(flow, weight);
+  guard_.verify();
 }
 
 bool Sampler::may_sample(Step step) const {
@@ -160,19 +163,21 @@ void Sampler::add_rows(Statistic statistic, std::vector<Sums>& planes) {
 void Sampler::sample(const Flow& flow, double weight) {
   finish();
   while (!windows_.can_hold(flow.time)) {
-    windows_.join_pairs();
+    guard_.change([&] { windows_.join_pairs(); });
     for (WindowSums& sums : kept_) sums.join_pairs();
     for (LocalSampler& local : locals_) local.join_pairs();
   }
-  sampled_ = flow.step;
-  weight_ = weight;
-  costly_ = windows_.makes_costly(settings_, flow.time, weight);
   const ScalarLevels levels = locals_.empty() ? ScalarLevels{} : levels_of(flow, settings_);
-  windows_.add(settings_, flow.time, weight_, costly_, levels);
-  next_hop_ = Hop::send_spectrogram_lines;
+  guard_.change([&] {
+    sampled_ = flow.step;
+    weight_ = weight;
+    costly_ = windows_.makes_costly(settings_, flow.time, weight);
+    windows_.add(settings_, flow.time, weight_, costly_, levels);
+    next_hop_ = Hop::send_spectrogram_lines;
+    keep_profiles(flow);
+  });
 
   add_to_local_averages(flow, levels);
-  keep_profiles(flow);
   for (LineSpectra& spectra : spectra_) {
     spectra.read(flow);
     spectra.send();
@@ -232,16 +237,18 @@ void Sampler::start_plane_means() {
 // Spectrograms and densities are about each plane's mean.
 void Sampler::add_about_plane_means() {
   plane_reduction_.finish(plane_sums_);
-  for (Index j = 0; j < grid_.ny(); ++j) {
-    const double* means = &plane_sums_[j * kSumsInPlane];
-    shifts_[j] = {};
-    for (Index n = 0; n < kVariableCount; ++n) {
-      shifts_[j][n] = -means[n];
-      means_[j][n] = profiles_[j + 1][n] + means[n];
+  guard_.change([&] {
+    for (Index j = 0; j < grid_.ny(); ++j) {
+      const double* means = &plane_sums_[j * kSumsInPlane];
+      shifts_[j] = {};
+      for (Index n = 0; n < kVariableCount; ++n) {
+        shifts_[j][n] = -means[n];
+        means_[j][n] = profiles_[j + 1][n] + means[n];
+      }
+      for (Index c = 0; c < kComponents; ++c)
+        variances_[j][c] = means[kVariableCount + c] - means[c] * means[c];
     }
-    for (Index c = 0; c < kComponents; ++c)
-      variances_[j][c] = means[kVariableCount + c] - means[c] * means[c];
-  }
+  });
   for (LineSpectra& spectra : spectrograms_) spectra.transform(shifts_, sums_);
   histograms_.add(means_, variances_, sums_);
 }
@@ -294,7 +301,7 @@ void Sampler::hop() {
     case Hop::none:
       return;
   }
-  next_hop_ = static_cast<Hop>(static_cast<int>(next_hop_) + 1);
+  guard_.change([&] { next_hop_ = static_cast<Hop>(static_cast<int>(next_hop_) + 1); });
 }
 
 void Sampler::finish() {
@@ -365,11 +372,11 @@ ConstView Sampler::sums_of(Statistic statistic) {
 }
 
 std::uint64_t Sampler::checksum() const {
-  return checksum_of(windows_, next_hop_, sampled_, weight_, costly_, profiles_, shifts_, sums_,
-                     spectra_, spectrograms_, histograms_);
+  return checksum_of(windows_, next_hop_, sampled_, weight_, costly_, profiles_, shifts_);
 }
 
 void Sampler::verify_sums() {
+  guard_.verify();
   for (WindowSums& sums : kept_) sums.verify(windows_);
   for (const LocalSampler& local : locals_) local.verify();
 }

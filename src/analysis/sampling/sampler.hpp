@@ -10,6 +10,7 @@
 #include "analysis/sampling/plane_spectra.hpp"
 #include "analysis/statistics/pressure_mean.hpp"
 #include "analysis/statistics/windows.hpp"
+#include "base/checksum_guard.hpp"
 #include "messages/reduction.hpp"
 
 namespace millrace::inline analysis {
@@ -39,9 +40,6 @@ class Sampler {
   const Windows& windows() const { return windows_; }
   const std::vector<LocalSampler>& locals() const { return locals_; }
 
-  // Of all that rests between steps, but for the running sums, which are too large to read so
-  // often.
-  std::uint64_t checksum() const;
   // Throws WrongBits.
   void verify_sums();
 
@@ -64,6 +62,7 @@ class Sampler {
   void add_about_plane_means();
   void read_spectrogram_lines(const Flow& flow);
   void hop();
+  std::uint64_t checksum() const;
   void keep_sums();
   void complete(Statistic statistic, Index j, std::span<double> row);
   template <class Sums>
@@ -101,6 +100,9 @@ class Sampler {
   std::vector<LocalSampler> locals_;
   PressureMean pressure_mean_{grid_, team_};
   std::optional<Reduction> pressure_sum_;  // only if there are `locals_`
+  // Over the windows, and the sample's weight, profiles and shifts. A flip during a change would be
+  // forgotten, so each change is brief.
+  ChecksumGuard guard_{[this] { return checksum(); }, kWaitingSample};
 };
 
 }  // namespace millrace::inline analysis

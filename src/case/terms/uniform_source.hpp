@@ -20,15 +20,17 @@ class UniformSource {
     std::array<double, kMostFields> sources{};
   };
 
-  explicit UniformSource(const Case& settings) {
-    for (int field = kComponents; const ScalarSettings& scalar : settings.scalars)
-      plane_.sources[field++] = scalar.source;
+  explicit UniformSource(const Case& settings) : settings_(&settings) {}
+
+  void in_plane(const Where& /*where*/, const auto& keep) const {
+    Plane plane;
+    for (int field = kComponents; const ScalarSettings& scalar : settings_->scalars)
+      plane.sources[field++] = scalar.source;
+    keep(plane);
   }
 
-  void in_plane(const Where& /*where*/, const auto& keep) const { keep(plane_); }
-
  private:
-  Plane plane_;
+  const Case* settings_;
 };
 
 }  // namespace millrace::inline cases::terms

@@ -52,29 +52,25 @@ class WallWave {
     return {.drive_frequency = std::abs(wave_frequency_in_frame(settings))};
   }
 
-  WallWave(const Case& settings, Range x)
-      : settings_(&settings),
-        oscillation_(settings.walls.oscillation.value_or(Oscillation{})),
-        frequency_(wave_frequency_in_frame(settings)),
-        x_(x),
-        values_(x.size()) {
+  WallWave(const Case& settings, Range x) : settings_(&settings), x_(x), values_(x.size()) {
     const Grid& grid = settings.grid;
-    const Index waves = std::llround(oscillation_.wavenumber * grid.lx / (2 * std::numbers::pi));
+    const Index waves = std::llround(oscillation().wavenumber * grid.lx / (2 * std::numbers::pi));
     const Index count = exists() ? x.size() : 0;
     const auto angle = [&](Index n) { return wrap(waves * (2 * (x.begin + n) + 1), 2 * grid.nx); };
     sines_ = tabulate(count, [&](Index n) { return portable::sin_pi(angle(n), grid.nx); });
     cosines_ = tabulate(count, [&](Index n) { return portable::cos_pi(angle(n), grid.nx); });
   }
 
-  bool exists() const { return oscillation_.amplitude != 0; }
+  bool exists() const { return oscillation().amplitude != 0; }
   // One that exists is either the same all over the wall, or has no mean.
-  bool is_uniform() const { return exists() && oscillation_.wavenumber == 0; }
+  bool is_uniform() const { return exists() && oscillation().wavenumber == 0; }
   bool travels() const { return exists() && !is_uniform(); }
 
   void set_time(double time) {
     if (!exists()) return;
-    const double sine = oscillation_.amplitude * portable::sin(frequency_ * time);
-    const double cosine = oscillation_.amplitude * portable::cos(frequency_ * time);
+    const double phase = wave_frequency_in_frame(*settings_) * time;
+    const double sine = oscillation().amplitude * portable::sin(phase);
+    const double cosine = oscillation().amplitude * portable::cos(phase);
     for (Index n = 0; n < x_.size(); ++n) values_[n] = sine * cosines_[n] - cosine * sines_[n];
   }
   // Under cell i of the computing frame.
@@ -94,9 +90,9 @@ class WallWave {
   // A box's length is typed to a few digits, so a wave may miss it by this part of a wavelength.
   static constexpr double kWaveMisfit = 0.02;
 
+  Oscillation oscillation() const { return settings_->walls.oscillation.value_or(Oscillation{}); }
+
   const Case* settings_;
-  Oscillation oscillation_;
-  double frequency_;
   Range x_;
   Table<double> sines_, cosines_;
   std::vector<double> values_;

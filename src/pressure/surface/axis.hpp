@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/constant.hpp"
 #include "grid/layout.hpp"
 #include "kernels/fft/plane_shape.hpp"
 #include "kernels/poisson/stack_solve.hpp"
@@ -40,7 +41,7 @@ class Axis {
   Index place() const { return place_; }
   Index blocks() const { return std::ssize(cuts_) - 1; }
   bool has_faces() const { return !closure_.is_periodic(); }
-  double spacing() const { return spacing_; }
+  double spacing() const { return *spacing_; }
   const Closure& closure() const { return closure_; }
 
   double shift(Index wavenumber) const { return group(0).shifts[wavenumber]; }
@@ -48,12 +49,14 @@ class Axis {
 
   // The kernels' traces are half of the true ones, and their charges, in units of p, are the true
   // ones over twice this.
-  double charge_unit() const { return static_cast<double>(closure_.period) * spacing_ * spacing_; }
+  double charge_unit() const {
+    return static_cast<double>(closure_.period) * spacing() * spacing();
+  }
 
  private:
   std::vector<Index> cuts_;
   Index place_;
-  double spacing_;
+  Constant<double> spacing_;
   Closure closure_;
   Wavenumbers<double> wavenumbers_;
 };

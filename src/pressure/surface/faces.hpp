@@ -1,9 +1,13 @@
 // The storage of a block's faces, laid out as kernels/poisson/stack_solve.hpp says.
 #pragma once
 
+#include "base/bit_sum.hpp"
 #include "kernels/lanes/bundle.hpp"
 
 namespace millrace::inline pressure {
+
+// As WrongBits takes it.
+inline constexpr const char* kWaitingFaces = "the faces of the pressure's solve";
 
 // The faces at the two ends of one direction, as traces or charges, and in cells or modes of y.
 template <class Real>
@@ -18,6 +22,7 @@ class FacesOf {
   Real* quad(Index group, Index j = 0) {
     return groups_ > 0 ? &values_[group * stride() + j * kQuadOf<Real>] : nullptr;
   }
+  BitSum<Real> bits() const { return bit_sum(values_.data(), values_.size()); }
 
  private:
   Index groups_, ny_;

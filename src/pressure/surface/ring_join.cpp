@@ -13,6 +13,8 @@
 // and the last cell its mirror image. Charges have images too, which the same two factors undo.
 #include "pressure/surface/ring_join.hpp"
 
+#include "base/wrong_bits.hpp"
+
 namespace millrace::inline pressure {
 namespace {
 
@@ -166,10 +168,13 @@ void RingJoin::join(Faces& faces, std::span<CornerValues> corners) {
     odd.set(emitted[1][slot] = sum + difference);
   });
 
+  const auto bits_kept = [&] { return faces.bits() + checksum(bytes_of(corners)); };
+  const std::uint64_t kept = bits_kept();
   {
     const Profile::Phase phase(profile_, "pressure: exchange");
     sum_.exchange();
   }
+  require_same_sum(bits_kept(), kept, kWaitingFaces);
 
   const RingSum::BothWays arrived = sum_.amplitudes();
   for_each_channel(faces, corners, [&](const auto& response, Index slot, Place even, Place odd) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/bit_sum.hpp"
+#include "base/wrong_bits.hpp"
 #include "pressure/surface/fixed_point.hpp"
 #include "pressure/surface/ring_route.hpp"
 
@@ -216,7 +218,19 @@ void RingSum::exchange() {
     send(told_[1 + (turn + 1) % (blocks - 1)], first_tag_, amplitudes(), step);
   for (const Index way : {0, 1})
     std::copy_n(amplitudes()[way], heard_[0].counts[way], heard_from(0)[way]);
-  for (Index hop = 1; hop < blocks; ++hop) receive(heard_[hop], first_tag_, heard_from(hop));
+  // What has been heard rests until the slowest peer has spoken.
+  const auto bits_from = [&](Index hop) {
+    BitSum<double> bits = 0;
+    for (const Index way : {0, 1})
+      bits += bit_sum(reinterpret_cast<const double*>(heard_from(hop)[way]),
+                      2 * heard_[hop].counts[way]);
+    return bits;
+  };
+  BitSum<double> balance = bits_from(0);
+  for (Index hop = 1; hop < blocks; ++hop) {
+    receive(heard_[hop], first_tag_, heard_from(hop));
+    balance += bits_from(hop);
+  }
 
   const BothWays sum{one_sum_[0].data(), one_sum_[1].data()};
   for (std::size_t run = 0; run < sums_told_.size(); ++run) {
@@ -233,6 +247,8 @@ void RingSum::exchange() {
     for (const Index way : {0, 1}) add_to(afar[way], sum[way], parcel.counts[way]);
   }
   add(own_terms_, afar);
+  for (Index hop = 0; hop < blocks; ++hop) balance -= bits_from(hop);
+  require_same_sum(balance, 0, "the amplitudes of the pressure's solve");
   for (const Index way : {0, 1}) add_to(amplitudes()[way], afar[way], std::ssize(from_afar_[way]));
 }
 

@@ -52,8 +52,8 @@ class SurfaceSolver final : public PressureSolver<Real> {
       timed("pressure: traces", [&] { block_.find_traces(); });
       timed("pressure: modes", [&] { expand_faces(); });
       timed("pressure: corners", [&] { gather_corner_traces(); });
-      if (x_join_) timed("pressure: join", [&] { x_join_->join(x_faces_.values(), corners_); });
-      if (z_join_) timed("pressure: join", [&] { z_join_->join(z_faces_.values(), corners_); });
+      if (x_join_) join(*x_join_, x_faces_.values(), z_faces_.values());
+      if (z_join_) join(*z_join_, z_faces_.values(), x_faces_.values());
       timed("pressure: corners", [&] { spread_corner_charges(); });
       timed("pressure: modes", [&] { sum_modes(); });
     }
@@ -66,6 +66,13 @@ class SurfaceSolver final : public PressureSolver<Real> {
   auto timed(std::string_view name, const Body& body) {
     const Profile::Phase phase(profile_, name);
     return body();
+  }
+
+  void join(RingJoin& ring, Faces& faces, const Faces& waiting) {
+    const Profile::Phase phase(profile_, "pressure: join");
+    const BitSum<double> before = waiting.bits();
+    ring.join(faces, corners_);
+    require_same_sum(waiting.bits(), before, kWaitingFaces);
   }
 
   // Calls body(a pair of faces, one of its groups, scratch).
