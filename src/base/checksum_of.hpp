@@ -19,7 +19,7 @@ std::uint64_t checksum_of(const First& first, const Rest&... rest) {
     static_assert(std::is_trivially_destructible_v<First>, "what it owns would be left out");
     return checksum(bytes_of(std::span(&first, 1)), sum);
   } else if constexpr (std::is_trivially_destructible_v<std::ranges::range_value_t<First>>) {
-    return checksum(bytes_of(std::span(first)), sum);
+    return checksum(bytes_of(std::span(std::data(first), std::size(first))), sum);
   } else {
     for (const auto& part : first) sum = checksum_of(part, sum);
     return sum;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/checksum_guard.hpp"
+#include "base/constant.hpp"
 #include "stepping/divergence_limit.hpp"
 #include "stepping/gauges.hpp"
 #include "stepping/history.hpp"

@@ -5,6 +5,7 @@
 // Reynolds stress, gathers in their own means, and each projection moves it across.
 #pragma once
 
+#include "base/constant.hpp"
 #include "case/terms/terms.hpp"
 #include "stepping/stage_weights.hpp"
 

@@ -2,6 +2,7 @@
 // beside a cut are right only after the call that follows their arrival.
 #pragma once
 
+#include "base/constant.hpp"
 #include "physics/fields.hpp"
 #include "physics/walls.hpp"
 #include "stepping/array_sums.hpp"

@@ -52,6 +52,21 @@ inline std::vector<std::uint64_t> own_pages(pid_t process) {
   return pages;
 }
 
+// The addresses at which those pages hold this value.
+inline std::vector<std::uint64_t> copies_of(double value, pid_t process,
+                                            const std::vector<std::uint64_t>& pages) {
+  const Descriptor memory(::open(fmt::format("/proc/{}/mem", process).c_str(), O_RDONLY));
+  std::vector<std::uint64_t> copies;
+  std::array<double, kPageBytes / sizeof(double)> values{};
+  for (const std::uint64_t page : pages) {
+    // A process that looks at itself may have given the page back.
+    if (::pread(memory.get(), values.data(), kPageBytes, static_cast<off_t>(page)) < 0) continue;
+    for (std::size_t n = 0; n < values.size(); ++n)
+      if (values[n] == value) copies.push_back(page + n * sizeof(double));
+  }
+  return copies;
+}
+
 // Keeps a child stopped while it lives.
 class Stopped {
  public:

@@ -18,6 +18,8 @@ struct Campaign {
   Index first_seed = 1;
   Index trials = 100;
   Index width = 0;  // if not 0, of rank 0's pencil in x and z, which then takes every flip
+  int threads = 1;
+  std::optional<double> value;  // each trial then strikes the next of its copies
   bool attributes = false;
 };
 
@@ -30,7 +32,8 @@ class Trial {
  public:
   Trial(const Campaign& campaign, const Assignment& assignment)
       : campaign_(campaign),
-        workers_(assignment, folder_.path(), std::bind_front(&Trial::start, this)) {
+        workers_(assignment, folder_.path(), std::bind_front(&Trial::start, this),
+                 campaign.threads) {
     workers_.run_until([&] {
       return std::ranges::none_of(workers_.statuses, [](const SolverStatus& status) {
         return status.phase == SolverPhase::starting;
@@ -55,13 +58,19 @@ class Trial {
   }
 
   // Returns the bytes that it chose among.
-  Index flip(std::mt19937_64& random) {
+  Index flip(std::mt19937_64& random, Index seed) {
     const std::size_t rank = campaign_.width > 0 ? 0 : random() % solvers_.size();
     const Stopped stopped(solvers_[rank]);
     const pid_t process = solvers_[rank].pid();
     const std::vector<std::uint64_t> pages = own_pages(process);
     const std::uint64_t page = pages[random() % pages.size()];
-    const std::uint64_t address = page + random() % kPageBytes;
+    std::uint64_t address = page + random() % kPageBytes;
+    if (campaign_.value) {
+      constexpr int kHighByteOfFraction = 5;
+      const std::vector<std::uint64_t> copies = copies_of(*campaign_.value, process, pages);
+      if (copies.empty()) fail("the solver's memory does not hold {}", *campaign_.value);
+      address = copies[seed % copies.size()] + kHighByteOfFraction;
+    }
     if (campaign_.attributes) flipped_.emplace(process, address, notes_of(rank));
     flip_bit(process, address, static_cast<int>(random() % 8));
     return std::ssize(pages) * Index{kPageBytes};
@@ -175,7 +184,7 @@ void run(const Campaign& campaign) {
       moment = std::uniform_real_distribution(0.0, duration)(random);
       trial.emplace(campaign, assignment);
     } while (trial->run_until(moment));
-    const Index bytes = trial->flip(random);
+    const Index bytes = trial->flip(random, seed);
     std::string_view outcome = trial->run_until(20 + 10 * duration).value_or(kHung);
     if (outcome != kHarmless) trial->listen(Seconds(kSecondsOfGrace));
     if (!trial->agrees_with(sound)) outcome = kWrong;
@@ -205,6 +214,8 @@ int main(int count, char** arguments) try {
   options.add_option("--seed", campaign.first_seed, "of the first trial; each has the next");
   options.add_option("--trials", campaign.trials);
   options.add_option("--width", campaign.width, "of the first pencil, which then takes every flip");
+  options.add_option("--threads", campaign.threads, "of each solver");
+  options.add_option("--value", campaign.value, "strike the copies of this double in turn");
   options.add_flag("--attribute", campaign.attributes, "name the allocation of each miss");
   CLI11_PARSE(options, count, arguments);
   campaign.program = std::filesystem::canonical(campaign.program);

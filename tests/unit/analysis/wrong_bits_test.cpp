@@ -1,4 +1,5 @@
 #include "base/wrong_bits.hpp"
+#include "../../faults/flips/process_memory.hpp"
 #include "case/drives.hpp"
 
 #include "analysis/observed_run.hpp"
@@ -79,6 +80,53 @@ TEST_F(ObserversChecks, NoVerdictOnConvergenceIsMadeFromWrongSums) {
     const FlippedBit flipped(last_value(observers.carry().arrays.front()));
     EXPECT_THROW(step(5), WrongBits);
   });
+}
+
+// The flow holds only fluctuations, so a whole value of u is found only where an observer has
+// copied it. Those copies are struck in the midst of the next observation, as it sends its first
+// message.
+void strike_the_copies_of_a_cell(const Case& settings, Index j) {
+  const Layout layout =
+      Layout::even(settings.grid, 1, 1, PressureMethod::surface, Scheme::rk3_one_solve);
+  run_in_process(layout, 1, [&](Team& team) {
+    Simulation simulation(settings, team);
+    Observers observers(settings, team);
+    simulation.start();
+    observers.begin(simulation.flow());
+    observers.step_and_observe(simulation, 0);
+    const double value = simulation.flow().u(j, 3, 4);
+    simulation.advance();
+    std::vector<std::uint64_t> copies = copies_of(value, getpid(), own_pages(getpid()));
+    const auto stack = reinterpret_cast<std::uint64_t>(&copies);
+    std::erase_if(copies, [&](std::uint64_t copy) { return copy + (1 << 16) - stack < (1 << 17); });
+    team.mesh.trace([&](const MeshEvent&) {
+      for (const std::uint64_t copy : std::exchange(copies, {})) flip_bit(getpid(), copy, 0);
+    });
+    observers.observe(simulation.flow());
+    team.mesh.trace({});
+    observers.state(simulation.flow());
+    observers.verify();
+  });
+}
+
+class WaitingCopies : public testing::Test {
+  void SetUp() override {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+    GTEST_SKIP() << "most of the memory is the sanitizer's";
+#endif
+  }
+};
+
+TEST_F(WaitingCopies, APlaneThatIsToBeBinnedIsCheckedAfterThat) {
+  const Case settings = small_channel("[statistics]\nstart_time = 0\nevery_steps = 1");
+  EXPECT_THROW(strike_the_copies_of_a_cell(settings, 0), WrongBits);
+}
+
+TEST_F(WaitingCopies, APlaneThatWasReadAheadIsCheckedAfterItsUse) {
+  Case settings = small_channel("dt = 0.01\n[statistics]\nstart_time = 5");
+  settings.output.planes = {{.normal = "y", .position = settings.grid.y(5), .every_time = 0.015}};
+  settings.output.probes = {{1, 0, 1}};
+  EXPECT_THROW(strike_the_copies_of_a_cell(settings, 5), WrongBits);
 }
 
 }  // namespace

@@ -21,10 +21,11 @@ class StandInWorkers {
   using Starter = std::function<void(Descriptor worker_socket, Descriptor port)>;
 
   // Every rank is on the node "here", whose storage is `folder`. A `starter` replaces the threads.
-  StandInWorkers(Assignment assignment, Path folder, Starter starter = {})
+  StandInWorkers(Assignment assignment, Path folder, Starter starter = {}, int threads = 1)
       : assignment_(std::move(assignment)),
         folder_(std::move(folder)),
-        starter_(std::move(starter)) {
+        starter_(std::move(starter)),
+        threads_(threads) {
     std::vector<Descriptor> listeners;
     for (Rank rank; rank.value < assignment_.layout.ranks(); ++rank)
       assignment_.peers[rank] = address_of(listeners.emplace_back(listen_on({"127.0.0.1", 0})));
@@ -137,7 +138,7 @@ class StandInWorkers {
       });
     }});
     link->send(encode(SolverLaunch{
-        assignment, "here", folder_, {"key"}, 1, assignment.peers.at(assignment.rank)}));
+        assignment, "here", folder_, {"key"}, threads_, assignment.peers.at(assignment.rank)}));
   }
 
   void take(Index place, const SolverUpdate& update) {
@@ -165,6 +166,7 @@ class StandInWorkers {
   Index takeovers_ = 0;
   Path folder_;
   Starter starter_;
+  int threads_;  // of each solver
   std::map<Step, std::vector<ShardRecord>> shards_;
   Inbox inbox_;
   std::deque<std::jthread> solvers_;  // they return once the network has gone
