@@ -32,7 +32,7 @@ void FlowSampler::add_wall_waves(Statistic statistic, const Flow& flow) {
   for (const FrictionWall& wall : friction_walls_) {
     const double sliding = wall_velocity_at(settings_, wall.face == 0 ? 0 : 1, flow.time)[1];
     WallWaveSums<> sums = sum_wall_wave(flow, wall.cell, wall.face == 0 ? -1 : 1, sliding);
-    for (double& value : values_of_one(sums)) value *= per_cell_;
+    for (double& value : values_of_one(sums)) value *= *per_cell_;
     sums_.add(statistic, wall.cell, 0, values_of_one(sums));
   }
 }
