@@ -145,10 +145,12 @@ void Sampler::observe(const Flow& flow) {
          kAgesOfHops.at(static_cast<Index>(next_hop_)) * std::min(every, last) <= age * last)
     hop();
   const double weight = (flow.dt + flow.next_dt) / 2;
-  if (with_rounding(flow.time) >= windows_.start_time &&
-      windows_.samples_step(settings_, flow.step, flow.time, weight))
-    sample(flow, weight);
-  guard_.verify();
+  bool is_due = false;
+  guard_.change([&] {
+    is_due = with_rounding(flow.time) >= windows_.start_time &&
+             windows_.samples_step(settings_, flow.step, flow.time, weight);
+  });
+  if (is_due) sample(flow, weight);
 }
 
 bool Sampler::may_sample(Step step) const {

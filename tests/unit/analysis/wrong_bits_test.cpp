@@ -126,6 +126,7 @@ TEST_F(WaitingCopies, APlaneThatWasReadAheadIsCheckedAfterItsUse) {
   Case settings = small_channel("dt = 0.01\n[statistics]\nstart_time = 5");
   settings.output.planes = {{.normal = "y", .position = settings.grid.y(5), .every_time = 0.015}};
   settings.output.probes = {{1, 0, 1}};
+  settings.flow.frame_velocity = 0;
   EXPECT_THROW(strike_the_copies_of_a_cell(settings, 5), WrongBits);
 }
 
