@@ -23,8 +23,9 @@ double drive_at(const Case& settings, double time) {
   return drive;
 }
 
-InPlane velocity_at(const std::optional<VelocityInTime>& lines, InPlane steady, double time) {
-  return lines ? InPlane{(*lines)[0].at(time), (*lines)[1].at(time)} : steady;
+InPlane velocity_at(const std::optional<VelocityInTime>& lines, InPlane steady, double time,
+                    StepSpan step) {
+  return lines ? InPlane{(*lines)[0].in_step(time, step), (*lines)[1].in_step(time, step)} : steady;
 }
 
 bool changes_within(const std::optional<VelocityInTime>& lines, double from, double to) {
@@ -89,15 +90,15 @@ double strongest_gradient(const Case& settings) {
          std::abs(drives.pulsation.value_or(Pulsation{}).amplitude);
 }
 
-InPlane wind_at(const Case& settings, double time) {
+InPlane wind_at(const Case& settings, double time, StepSpan step) {
   return velocity_at(drives_of(settings).wind, settings.flow.geostrophic_wind.value_or(InPlane{}),
-                     time);
+                     time, step);
 }
 
-InPlane wall_velocity_at(const Case& settings, std::size_t side, double time) {
+InPlane wall_velocity_at(const Case& settings, std::size_t side, double time, StepSpan step) {
   return velocity_at(drives_of(settings).walls.at(side),
-                     side == 0 ? settings.walls.bottom_velocity : settings.walls.top_velocity,
-                     time);
+                     side == 0 ? settings.walls.bottom_velocity : settings.walls.top_velocity, time,
+                     step);
 }
 
 InPlane wall_shift_at(const Case& settings, std::size_t side, double time) {

@@ -47,11 +47,11 @@ struct Drives {
 inline const Drives& drives_of(const Case& settings) { return settings.own.of<Drives>(); }
 
 // None of these allocates.
-double bulk_velocity_at(const Case& settings, double time);      // only where it is imposed
-double pressure_gradient_at(const Case& settings, double time);  // 0 under a flow rate
-double strongest_gradient(const Case& settings);                 // its size, over all times
-InPlane wind_at(const Case& settings, double time);              // 0 if there is none
-InPlane wall_velocity_at(const Case& settings, std::size_t side, double time);
+double bulk_velocity_at(const Case& settings, double time);              // only where it is imposed
+double pressure_gradient_at(const Case& settings, double time);          // 0 under a flow rate
+double strongest_gradient(const Case& settings);                         // its size, over all times
+InPlane wind_at(const Case& settings, double time, StepSpan step = {});  // 0 if there is none
+InPlane wall_velocity_at(const Case& settings, std::size_t side, double time, StepSpan step = {});
 // That, less its value at time 0.
 InPlane wall_shift_at(const Case& settings, std::size_t side, double time);
 double greatest_friction_velocity(const Case& settings);  // that is expected

@@ -20,10 +20,16 @@ double Polyline::at(double place) const {
   return from[1] + (to[1] - from[1]) * ((place - from[0]) / (to[0] - from[0]));
 }
 
+std::span<const Polyline::Point> Polyline::corners_within(double from, double to) const {
+  if (!varies()) return {};
+  const auto place = [](Point p) { return p[0]; };
+  const auto first = std::ranges::upper_bound(points_, from, {}, place);
+  return {first, std::ranges::lower_bound(first, points_.end(), to, {}, place)};
+}
+
 Polyline Polyline::within(double from, double to) const {
   std::vector<Point> points{{from, at(from)}};
-  for (const Point& point : points_)
-    if (from < point[0] && point[0] < to) points.push_back(point);
+  for (const Point& point : corners_within(from, to)) points.push_back(point);
   if (from < to) points.push_back({to, at(to)});
   return through(std::move(points));
 }
@@ -35,10 +41,31 @@ double Polyline::mean(double from, double to) const {
     sum += (next[0] - last[0]) / (to - from) * (next[1] + last[1]) / 2;
     last = next;
   };
-  for (const Point& point : points_)
-    if (from < point[0] && point[0] < to) go_to(point);
+  for (const Point& point : corners_within(from, to)) go_to(point);
   go_to({to, at(to)});
   return sum;
+}
+
+double Polyline::in_step(double time, StepSpan step) const {
+  const double from = step.from, middle = from + step.dt / 2, to = from + step.dt;
+  const std::span<const Point> corners = corners_within(from, to);
+  if (corners.empty()) return at(time);
+  double least = std::min(at(from), at(to)), most = std::max(at(from), at(to));
+  for (const auto [place, value] : corners) {
+    least = std::min(least, value);
+    most = std::max(most, value);
+  }
+  const double whole = mean(from, to), rise = mean(middle, to) - mean(from, middle);
+  const double room = std::max(std::min(whole - least, most - whole), 0.0);
+  return whole + std::clamp(rise, -room, room) * (2 * (time - from) / step.dt - 1);
+}
+
+double Polyline::between_ends(double time, StepSpan step, double inner_share) const {
+  const double from = step.from, to = from + step.dt;
+  if (time <= from || time >= to || corners_within(from, to).empty()) return at(time);
+  const double first = at(from), last = at(to);
+  return first + (last - first) * ((time - from) / step.dt) +
+         (mean(from, to) - (first + last) / 2) / inner_share;
 }
 
 double Polyline::greatest(double factor) const {

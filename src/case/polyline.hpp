@@ -2,11 +2,18 @@
 #pragma once
 
 #include <array>
+#include <span>
 #include <vector>
 
 #include "base/json_fwd.hpp"
 
 namespace millrace::inline cases {
+
+// The step that a stage belongs to. It has no length if an instant is meant.
+struct StepSpan {
+  double from = 0;
+  double dt = 0;
+};
 
 // Points joined by straight lines. Before the first and after the last, their values hold.
 class Polyline {
@@ -23,6 +30,17 @@ class Polyline {
   Polyline within(double from, double to) const;
   // Between two places, of which `to` is the higher.
   double mean(double from, double to) const;
+
+  // What a stage takes at a time within its step, so that the step delivers the exact integral. If
+  // the step has no corner, both are `at(time)`.
+  //
+  // This lies on one straight line, which any scheme of second order integrates exactly, and within
+  // the range of the step's true values.
+  double in_step(double time, StepSpan step) const;
+  // This keeps the true values at the step's ends, as a value on a wall must. The times between
+  // them, which have `inner_share` of the scheme's weight, make up the integral.
+  double between_ends(double time, StepSpan step, double inner_share) const;
+
   // The greatest of `factor` times a value.
   double greatest(double factor = 1) const;
   double least() const { return -greatest(-1); }
@@ -31,6 +49,8 @@ class Polyline {
   bool operator==(const Polyline&) const = default;
 
  private:
+  std::span<const Point> corners_within(double from, double to) const;
+
   std::vector<Point> points_;
 };
 

@@ -69,6 +69,8 @@ constexpr double kMostEnergyError = 0.0025;
 constexpr double kMostScalarError = 0.05;
 // Without viscosity no step meets those, so they shorten it by at most this factor.
 constexpr double kMostCaution = 16;
+// A change that is nearly a jump shortens only a few hundred steps, so it may do so by this factor.
+constexpr double kMostCautionAtJolt = 4096;
 // A stored field may hold anything, and its errors are seen only after a few steps.
 constexpr double kCautionOfStoredStart = 4;
 
@@ -248,6 +250,8 @@ double StepSize::choose(Peaks peaks, double previous) const {
   rate = std::max({rate, least_rate_, std::min(rate_for_errors(peaks), cautious),
                    std::min(peaks.wall_change / scale_, std::max(cautious, resolving)),
                    std::min(peaks.settling / (kMostSettling * scale_), resolving)});
+  rate = std::max({rate, std::min(peaks.seepage / scale_, cautious),
+                   std::min(peaks.jolts / scale_, kMostCautionAtJolt / longest_)});
   if (previous > 0) {
     // The divergence goes as the fourth power of the step.
     const double excess = std::sqrt(std::sqrt(previous * grid_noise(peaks) / kMostDivergence));

@@ -56,6 +56,8 @@ struct Peaks {
   double frequency = 0;    // of the forces' waves that depend on the flow, or their rate of growth
   double drag = 0;         // the rate at which the forces damp a gust
   double wall_change = 0;  // see wall_change_rate
+  double seepage = 0;      // see rate_for_seepage; it may be a few steps old
+  double jolts = 0;        // see rate_for_jolts
   // Over all cells, just before the last projection. A step with no term for gusts cannot bear a
   // burst's divergence, and gives the largest here too.
   double rms_divergence = 0;

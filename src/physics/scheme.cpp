@@ -43,4 +43,12 @@ Stages stages_of(double long_share) {
   return stages;
 }
 
+double inner_share(const Stages& stages, bool is_implicit) {
+  const auto& [first, second, third] = stages;
+  const double part = is_implicit ? 1 : 0;
+  const double in_first = part * first.viscous.next;
+  const double in_second = second.carry * in_first + second.rate - part * second.viscous.older;
+  return in_first + (1 + third.carry) * in_second + third.rate - part * third.viscous.next;
+}
+
 }  // namespace millrace::inline physics

@@ -50,6 +50,10 @@ inline constexpr Stages kStages{{
 // are second order, and damp the eddies that cross the grid far less.
 Stages stages_of(double long_share);
 
+// The weight in a whole step of the viscous flux through a face in the first two stages' results.
+// The step's two ends have the rest.
+double inner_share(const Stages& stages, bool is_implicit);
+
 // That of the third stage.
 constexpr double node_after(const Stage& second) { return 1 / (2 * (1 - second.node)); }
 

@@ -4,12 +4,13 @@
 #include <cstddef>
 
 #include "base/error.hpp"
+#include "case/ground_steps.hpp"
 #include "case/scales.hpp"
 
 namespace millrace::inline stepping {
 namespace {
 
-constexpr Index kFormat = 6;
+constexpr Index kFormat = 7;
 // A step may always change the energy by these parts of the fluctuations' energy, and of
 // the whole flow's. They are far enough above round-off for that to hardly move it.
 constexpr double kExcusedOfFluctuations = 1e-8;
@@ -17,11 +18,16 @@ constexpr double kExcusedOfMeans = 1e-10;
 // The weight of the last step in the energy's error. Each step's error answers to the last few
 // changes of the step, so a rule that followed it at once would swing, and magnify round-off.
 constexpr double kWeightOfLastError = 0.25;
+constexpr double kWeightOfLastSeepage = 0.1;
 // Bursts overturn: in turbulence v has a tenth of the fluctuations' energy or more. Its share is
 // far lower in jets and streaks, which stay where they are, even if they have bred grid noise.
 constexpr double kShareOfVInBursts = 0.02;
 // Of the whole flow's energy. Weaker fluctuations may be round-off.
 constexpr double kWeakestBursts = 1e-6;
+
+// A flow that is at rest, or turning round, counts with this part of its greatest friction
+// velocity.
+constexpr double kLeastFriction = 0.1;
 
 // Every member is 8 bytes, so there is no padding.
 struct Stored {
@@ -56,6 +62,7 @@ std::size_t kept_bytes(Index format) {
   return offsetof(Stored, history) + (format <= 2   ? offsetof(History, energy_error)
                                       : format <= 4 ? offsetof(History, gradient)
                                       : format == 5 ? offsetof(History, accurate)
+                                      : format == 6 ? offsetof(History, stress)
                                                     : sizeof(History));
 }
 
@@ -70,6 +77,10 @@ PressureGuess PressureTimes::extrapolate(double time) const {
 PressureTimes History::pressure_times(Scheme scheme) const {
   if (scheme == Scheme::rk3) return {(kStages[2].node - 1) * dt, (kStages[1].node - 1) * dt};
   return {-dt / 2, -dt - dt_before / 2};
+}
+
+double History::friction_velocity(const Case& settings) const {
+  return std::max(std::sqrt(stress), kLeastFriction * greatest_friction_velocity(settings));
 }
 
 double History::force_at(PressureGuess guess) const {
@@ -109,6 +120,15 @@ Row History::record_measures(const Measures& measures, const Case& settings, con
   if (dt > 0) {
     const double last = share_of_loss(settings, peaks.false_energy, dt, measures) / (dt * dt * dt);
     energy_error += kWeightOfLastError * (last - energy_error);
+  }
+  if (relief_of(settings).exists()) {
+    const double weight = stress > 0 ? kWeightOfLastError : 1;
+    // The second stands in where the drags cancel, or act along z.
+    const double present =
+        std::max(std::abs(measures.wall_stress), std::sqrt(viscosity * measures.dissipation));
+    stress += weight * (present - stress);
+    seepage += kWeightOfLastSeepage *
+               (rate_for_seepage(measures.work.seepage, friction_velocity(settings)) - seepage);
   }
   gradient = measures.max_gradient;
   eddies = measures.eddy_gradient;

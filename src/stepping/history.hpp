@@ -44,10 +44,16 @@ struct History {
   // build rounded some ghosts more coarsely.
   Index inherited = 0;
   AccurateSteps accurate;  // for the next step. Format 5 ends before it
+  // Over solid ground: the wall stress, and Peaks::seepage. Both follow the last few steps, and
+  // format 6 ends before them.
+  double stress = 0;
+  double seepage = 0;
 
   // Of the next step, if it has this size.
   double long_share(double size) const { return inherited != 0 ? 0 : accurate.long_share(size); }
   PressureTimes pressure_times(Scheme scheme) const;
+  // That which the flow through the ground is held against. It is above 0 even at rest.
+  double friction_velocity(const Case& settings) const;
   double force_at(PressureGuess guess) const;
   double last_drive(const Case& settings) const;  // the whole -dp/dx, over the last step
 

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/error.hpp"
+#include "case/ground_steps.hpp"
 #include "case/precision.hpp"
 #include "case/scales.hpp"
 #include "stepping/columns.hpp"
@@ -224,8 +225,10 @@ void Integrator<Real>::guard_scalars(double dt) {
 template <class Real>
 void Integrator<Real>::complete_peaks(double time) {
   peaks_.shear = steepest_shear(settings.grid, now_.means);
-  peaks_.settling = settling_rate(settings, now_.means, stepper_.predicted());
+  peaks_.settling = settling_rate(settings, now_.means, stepper_.predicted(), step_size_.longest());
   peaks_.wall_change = wall_change_rate(settings, time);
+  peaks_.seepage = history_.seepage;
+  peaks_.jolts = rate_for_jolts(settings, time, history_.friction_velocity(settings));
   peaks_.energy_error = history_.energy_error;
   peaks_.gradient = history_.gradient;
   peaks_.eddies = history_.eddies;

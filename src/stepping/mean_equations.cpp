@@ -18,6 +18,25 @@ MeanEquations::MeanEquations(const Case& settings)
       settings_(settings),
       conditions_(settings) {}
 
+// The ghosts hold the walls' tables at their instants, so a stage adds what it takes beyond those.
+double MeanEquations::added_by_tables(const StageWeights& weights, double time, const Wall& wall,
+                                      Index field) const {
+  const StageTask& task = weights.task;
+  const bool is_lower = wall.side() == kLowerWall;
+  const auto towards = is_lower ? &Sides::behind : &Sides::ahead;
+  const MomentumWeights::AtHeight& w = weights.momentum[wall.inside].centre;
+  const BandRow& band = weights.implicit[wall.inside][kU].band;
+  const double on_next = is_lower ? band.lower : band.upper;
+  const Stages stages = stages_of(task.long_share);
+  const auto at = [&](double instant) {
+    return conditions_.added_in_step(wall.side(), field,
+                                     {instant, {time, task.dt}, inner_share(stages, on_next != 0)});
+  };
+  const double older_node = task.is_second() ? 0 : stages[1].node;
+  return w.older.*towards * at(time + older_node * task.dt) +
+         w.linear[kV].*towards * at(time + task.stage.node * task.dt) + on_next * at(task.end_time);
+}
+
 // The unknown is the change, so that a steady mean stays as it is to the last bit or two.
 void MeanEquations::advance(const StageWeights& weights, const terms::Planes& forces, double time,
                             const WallConditions& at_end, Index field, const StageMeans& means,
@@ -41,8 +60,10 @@ void MeanEquations::advance(const StageWeights& weights, const terms::Planes& fo
     const BandRow& band = weights.implicit[j][kU].band;
     const double force = drive + forces.on_mean(static_cast<int>(field), j);
     const Sides all{w.linear[kV].behind + band.lower, w.linear[kV].ahead + band.upper};
-    const double r = task.stage.carry * (mean[j] - before[j]) + exchange(all, origin, mean, j) +
-                     exchange(w.older, origin, before, j) + task.stage.rate * task.dt * force;
+    double r = task.stage.carry * (mean[j] - before[j]) + exchange(all, origin, mean, j) +
+               exchange(w.older, origin, before, j) + task.stage.rate * task.dt * force;
+    for (const Wall& wall : walls)
+      if (j == wall.inside) r += added_by_tables(weights, time, wall, field);
     change[j] = band.pivot * (r + band.lower * change[j - 1]);
   }
   for (Index j = ny - 1; j >= 0; --j)

@@ -32,6 +32,9 @@ class MeanEquations {
   const std::shared_ptr<const Ground> ground;  // null if there is none
 
  private:
+  double added_by_tables(const StageWeights& weights, double time, const Wall& wall,
+                         Index field) const;
+
   const Case& settings_;
   const TableEntry checked_ = entry_for(walls);
   WallConditions conditions_;

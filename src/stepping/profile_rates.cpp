@@ -39,7 +39,8 @@ double steepest_shear(const Grid& grid, const MeanFlow& means) {
   return steepest;
 }
 
-double settling_rate(const Case& settings, const MeanFlow& means, const SweepTotals& totals) {
+double settling_rate(const Case& settings, const MeanFlow& means, const SweepTotals& totals,
+                     double longest_step) {
   const Grid& grid = settings.grid;
   const FlowSettings& flow = settings.flow;
   const double speed = totals.peaks.speed * std::min(grid.dx(), grid.dz());
@@ -52,8 +53,10 @@ double settling_rate(const Case& settings, const MeanFlow& means, const SweepTot
     const bool held = scalar.values[0] || scalar.values[1];
     const double variance =
         std::ranges::max(totals.scalars[n], {}, &ScalarPlane::variance).variance;
+    const double departures =
+        std::max(std::sqrt(variance), longest_step * kFaintOfRise * free_rise(settings, scalar));
     rate = std::max(rate, settling_of(grid, means[kComponents + n], scalar.diffusivity(flow),
-                                      held ? scalar.source : 0, std::sqrt(variance)));
+                                      held ? scalar.source : 0, departures));
   }
   return rate;
 }

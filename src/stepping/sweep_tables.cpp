@@ -45,6 +45,7 @@ SweepTables::SweepTables(const Case& settings, const Band& implicit_band, const 
       weights(kStages.size(), StageWeights(grid, band)),
       walls(kStages.size(), WallConditions(settings, with_margins(x))),
       forces(kStages.size(), terms::Planes(equations.terms, grid)),
+      measured_forces(equations.terms, grid),
       mean_bends(grid.ny()),
       measures(tiling, grid.ny()),
       work(tiling, measures_work() ? grid.ny() : 0),
@@ -75,9 +76,11 @@ void SweepTables::prepare(const SweepPlan& given, const MeanFlow& older, const M
     walls[stage].set_time(task.end_time);
     for (ScalarTables& scalar : scalars) scalar.weights[stage].prepare(task);
   });
-  if (stages == 0) prepare_forces(0, plan.time);
+  if (plan.measures && equations.has_forces) prepare_forces(measured_forces, 0, plan.time, {});
   for (Index stage = 0; stage < stages; ++stage) {
-    prepare_forces(stage, plan.time + plan.stages[stage].stage.node * plan.stages[stage].dt);
+    const double dt = plan.stages[stage].dt;
+    prepare_forces(forces[stage], stage, plan.time + plan.stages[stage].stage.node * dt,
+                   {plan.time, dt});
     const StageMeans of_stage{origins, stage > 0 ? means[stage - 1] : older_, means[stage],
                               means[stage + 1]};
     const auto advance = [&](StageWeights& own, Index field) {
@@ -119,6 +122,7 @@ std::uint64_t SweepTables::digest() const {
     for (const ScalarTables& scalar : scalars) add_weights(scalar.weights[stage]);
   }
   for (const terms::Planes& planes : forces) add(planes.all());
+  add(measured_forces.all());
   for (const MeanFlow& level : means) hash = level.digest(hash);
   for (const ScalarTables& scalar : scalars) hash = origins[scalar.field].digest(hash);
   add(mean_bends);
@@ -141,11 +145,13 @@ void SweepTables::take_means(const MeanFlow& older, const MeanFlow& now) {
   }
 }
 
-void SweepTables::prepare_forces(Index stage, double time) {
+void SweepTables::prepare_forces(terms::Planes& planes, Index stage, double time, StepSpan step) {
   whole_ = means[stage];
   for (const ScalarTables& scalar : scalars)
     for (Index j = -1; j <= grid.ny(); ++j) whole_[scalar.field][j] += origins[scalar.field][j];
-  forces[stage].prepare(whole_.where(grid, time));
+  terms::Where where = whole_.where(grid, time);
+  where.step = step;
+  planes.prepare(where);
   travelled[stage] = terms::distance_travelled(settings_, time);
 }
 

@@ -87,8 +87,8 @@ struct SweepTables {
   // For each stage.
   std::vector<StageWeights> weights;
   std::vector<WallConditions> walls;  // at its end
-  // On its input. A sweep that only measures has the first.
-  std::vector<terms::Planes> forces;
+  std::vector<terms::Planes> forces;  // on its input
+  terms::Planes measured_forces;      // at the instant of the sweep's start, whatever step follows
   std::array<double, kMostStages> travelled{};  // see distance_travelled
   std::deque<ScalarTables> scalars;
   // For the second stage: the bend of each plane's mean velocity, and the step squared over the
@@ -105,7 +105,7 @@ struct SweepTables {
  private:
   std::uint64_t digest() const;
   void take_means(const MeanFlow& older, const MeanFlow& now);
-  void prepare_forces(Index stage, double time);
+  void prepare_forces(terms::Planes& planes, Index stage, double time, StepSpan step);
   void prepare_bends(const StageTask& second, const StageMeans& around);
 
   const Case& settings_;

@@ -151,6 +151,32 @@ HWY_FLATTEN void hold_to_ground(const Holding& given, const TermSheets<Real>& of
 }
 
 template <class Real>
+HWY_FLATTEN double fastest_seepage(const Ground& ground, Index j, const TermSheets<Real>& sheets,
+                                   const Spacing& spacing, Patch own) {
+  constexpr Stage kLast = kStages.back();
+  constexpr double kOfChange = kSeepageOfChange * (0.5 + kLast.node);
+  const Spread<Real> all;
+  const std::array per_length{spacing.per_dx, spacing.per_gap, spacing.per_dz};
+  Vector<Real> fastest = all(0);
+  for (Index row = own.rows.begin; row < own.rows.end; ++row)
+    along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
+      const TermCells<Real> cells(sheets, row, i);
+      const Cells<Real> pressures{sheets.pressures, row, i};
+#pragma GCC unroll 3
+      for (int c = 0; c < kComponents; ++c) {
+        const Vector<Real> rise = pressures.at(0) - pressures.at(0, -along(c));
+        const Vector<Real> before = pressures.at(1) - pressures.at(1, -along(c));
+        const Vector<Real> held = all(per_length[c]) * multiply_add(all(kOfChange), rise - before,
+                                                                    all(kSeepageOfPressure) * rise);
+        const auto is_solid =
+            cells.mapped(ground.components[c].rates, j).lanes == all(kRateInSolid);
+        fastest = hn::Max(fastest, inside(hn::IfThenElseZero(is_solid, hn::Abs(held))));
+      }
+    });
+  return kLast.rate * largest_lane(fastest);
+}
+
+template <class Real>
 HWY_FLATTEN double sum_term(const terms::Plane& any, const TermSheets<Real>& sheets, int field,
                             Range rows, Index cells) {
   double total = 0;
@@ -329,6 +355,13 @@ void hold_to_ground(const Holding& holding, const TermSheets<Real>& sheets, Real
   MILLRACE_CHOSEN(hold_to_ground<Real>)(holding, sheets, next, diagonals, patch);
 }
 MILLRACE_IN_BOTH_PRECISIONS(hold_to_ground);
+
+template <class Real>
+double fastest_seepage(const Ground& ground, Index j, const TermSheets<Real>& sheets,
+                       const Spacing& spacing, Patch own) {
+  return MILLRACE_CHOSEN(fastest_seepage<Real>)(ground, j, sheets, spacing, own);
+}
+MILLRACE_IN_BOTH_PRECISIONS(fastest_seepage);
 
 template <class Real>
 double sum_term(const terms::Plane& plane, const TermSheets<Real>& sheets, int field, Range rows,

@@ -56,6 +56,11 @@ template <class Real>
 void hold_to_ground(const Holding& holding, const TermSheets<Real>& sheets, Real* next,
                     CellDiagonals<Real>& diagonals, Patch patch);
 
+// The greatest velocity at which a step like the last would hold a solid point, over that step.
+template <class Real>
+double fastest_seepage(const Ground& ground, Index j, const TermSheets<Real>& sheets,
+                       const Spacing& spacing, Patch own);
+
 // The sum of F on one field's fluctuation, over some of the tile's own rows.
 template <class Real>
 double sum_term(const terms::Plane& plane, const TermSheets<Real>& sheets, int field, Range rows,

@@ -281,10 +281,13 @@ void TileSweep<Real>::measure_work(Index j) {
   CellWork* groups = tables_.work.of(tile_, j);
   const double frame = tables_.flow.frame_velocity;
   std::fill_n(groups, ceil_div(own_.rows.size(), kRowsInGroup), CellWork{});
-  if (tables_.equations.has_forces && !tables_.forces[0][j].empty()) {
+  if (tables_.equations.has_forces && !tables_.measured_forces[j].empty()) {
     const Horizontal mean = tables_.means[0].at(j);
-    sum_work(tables_.forces[0][j], term_sheets(0, j), {mean.u + frame, mean.w}, tables_.spacings[j],
-             own_, groups);
+    sum_work(tables_.measured_forces[j], term_sheets(0, j), {mean.u + frame, mean.w},
+             tables_.spacings[j], own_, groups);
+    if (ground_.reaches(j))
+      groups->seepage = fastest_seepage(*tables_.equations.ground, j, term_sheets(0, j),
+                                        tables_.spacings[j], own_);
   }
   for (const Wall& wall : tables_.equations.walls) {
     if (!tables_.walls_move || wall.inside != j) continue;

@@ -30,6 +30,7 @@ enum JobValue {
   kLargestSpeed,
   kLargestLag,
   kLargestSquaredGradient,
+  kLargestSeepage,
   kJobValues
 };
 constexpr Index kJobSums = kDivergenceOfFirst;
@@ -74,7 +75,7 @@ Totals::Totals(const Block& block, const Case& settings)
       settings_(settings),
       flow_(settings.flow),
       pulls_wall_(terms::traits_of(settings).pulls_wall),
-      skewed_(has_skewed_stress(settings)),
+      takes_magnitude_(has_stress_without_sign(settings)),
       plane_sums_(plane_sums_of(settings)),
       values_(totals_sent(settings)),
       plane_values_(kJobValues * block.grid.ny()),
@@ -113,7 +114,7 @@ void Totals::start(const SweepTables& tables, int signal, double corner_pressure
                    first.squared_v, work.of_forces, work.of_walls, work.pull.u, work.pull.w,
                    bends.of_velocity, bends.of_pressure, last.squared_divergence, 0.0, 0.0,
                    first.largest_divergence, last.largest_divergence, last.largest_speed,
-                   last.largest_lag, first.largest_squared_gradient},
+                   last.largest_lag, first.largest_squared_gradient, work.seepage},
         &plane_values_[kJobValues * j]);
   });
   double* job = this->job();
@@ -166,7 +167,8 @@ void Totals::finish_measures(const SweepTables& tables) {
                     .max_gradient = std::sqrt(job[kLargestSquaredGradient]),
                     .work = {share * job[kWorkOfForces],
                              share * job[kWorkOfWalls],
-                             {height * share * job[kPullX], height * share * job[kPullZ]}}};
+                             {height * share * job[kPullX], height * share * job[kPullZ]},
+                             job[kLargestSeepage]}};
   measures.kinetic_energy = measures.turbulent_energy;
   for (Index j = 0; j < grid.ny(); ++j) {
     const double u = means[kU][j] + flow_.frame_velocity;
@@ -205,7 +207,7 @@ void Totals::measure_walls(const SweepTables& tables, Measures& measures) {
     if (side == 0 && pulls_wall_) stress.add(measures.work.pull);
     measures.stresses[side] = stress;
     measures.wall_stress +=
-        (skewed_ ? stress.magnitude() : stress.u) / (settings_.walls.open ? 1 : 2);
+        (takes_magnitude_ ? stress.magnitude() : stress.u) / (settings_.walls.open ? 1 : 2);
   }
 }
 
@@ -294,7 +296,8 @@ double Totals::worst_scalar_error(double dt) const {
       const double stirred = dt * stirring * planes[face].rise;
       return stirred * stirred;
     };
-    double faint = mixed ? kFaintInFloat : 0;
+    const double of_rise = kFaintOfRise * dt * free_rise(settings_, scalar);
+    double faint = std::max(mixed ? kFaintInFloat : 0, of_rise * of_rise);
     for (Index j = 0; j < grid.ny(); ++j) {
       const ScalarPlane& plane = planes[j];
       faint = std::max(faint, kFaintOfVariance * plane.variance +

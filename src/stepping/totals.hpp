@@ -42,6 +42,10 @@ struct ScalarPlane {
   double rise = 0;         // from the plane below; 0 in the first
 };
 
+// The stages do not keep a rising scalar quite uniform. Its departures may not set the step while
+// they are under this part of a step's free_rise, since they hold far too much round-off.
+inline constexpr double kFaintOfRise = 0.01;
+
 struct SweepTotals {
   Measures measures;
   // Of its last velocity.
@@ -74,7 +78,7 @@ class Totals {
   const Case& settings_;
   const FlowSettings& flow_;
   const bool pulls_wall_;
-  const bool skewed_;
+  const bool takes_magnitude_;
   const Index plane_sums_;
   std::vector<double> values_;
   std::vector<double> plane_values_;  // of this block, which threads fill

@@ -77,8 +77,8 @@ class Canopy {
   explicit Canopy(const Case& settings) : settings_(&settings) {}
 
   // V, in the computing frame.
-  Horizontal velocity(double time) const {
-    const InPlane wall = wall_velocity_at(*settings_, 0, time);
+  Horizontal velocity(double time, StepSpan step = {}) const {
+    const InPlane wall = wall_velocity_at(*settings_, 0, time, step);
     return {wall[0] - settings_->flow.frame_velocity, wall[1]};
   }
   // On a component in plane j. A volume that the canopy's top cuts gets its share.
@@ -95,7 +95,7 @@ class Canopy {
     Plane plane{{}, {drag(kU, where.j), drag(kV, where.j), drag(kW, where.j)}};
     if (plane.drag == decltype(plane.drag){}) return;
     for (int c = 0; c < kComponents; ++c) {
-      const Horizontal through = where.mean_flow(c) - velocity(where.time);
+      const Horizontal through = where.mean_flow(c) - velocity(where.time, where.step);
       plane.streams[c] = {through, through.magnitude()};
     }
     plane.share_below = where.share_below();

@@ -106,7 +106,7 @@ class Forces {
                    part.kind,
                    part.target,
                    where.j,
-                   part.factor->at(where.time),
+                   part.factor->in_step(where.time, where.step),
                    distance_travelled(*settings_, where.time) / where.grid.dx(),
                    where.share_below(),
                    where.mean_flow(kU) - walls,

@@ -56,9 +56,9 @@ class Rotation {
   // The part that is the same everywhere, if the rotation is taken to act on the velocity in the
   // computing frame. The wind's force along x is left out, since it is the case's pressure
   // gradient.
-  static Vector uniform_part(const Case& settings, double time) {
+  static Vector uniform_part(const Case& settings, double time, StepSpan step = {}) {
     const FlowSettings& flow = settings.flow;
-    const InPlane wind = wind_at(settings, time);
+    const InPlane wind = wind_at(settings, time, step);
     const double u = flow.frame_velocity - wind[0];
     return {0, -2 * (flow.rotation[kW] * u + flow.rotation[kU] * wind[1]),
             2 * flow.rotation[kV] * u};
@@ -86,7 +86,7 @@ class Rotation {
 
   void in_plane(const Where& where, const auto& keep) const {
     const FlowSettings& flow = settings_->flow;
-    const Vector uniform = uniform_part(*settings_, where.time);
+    const Vector uniform = uniform_part(*settings_, where.time, where.step);
     const Vector twice{2 * flow.rotation[kU], 2 * flow.rotation[kV], 2 * flow.rotation[kW]};
     Plane plane{{}, twice, where.share_below(), uniform[kW] - twice[kV] * flow.frame_velocity};
     for (int c = 0; c < kComponents; ++c) {

@@ -83,6 +83,7 @@ struct Where {
   double time = 0;
   std::array<const double*, kMostFields> means{};  // by plane; null if they are all zero
   std::optional<double> drive{};                   // -dp/dx. It is given only for the budgets
+  StepSpan step{};                                 // read a table in time with Polyline::in_step
 };
 
 struct PlaneDefaults {

@@ -9,6 +9,8 @@
 //   add_pattern may be asked for, which may reach beyond the grid's ends
 //   void set_time(double)                       for the calls that follow
 //   void on_mean(WallSide, Index field, Ghost&) changes the ghost of the plane's mean
+// * double added_in_step(WallSide, Index field, const WallStage&)   what a stage adds to that
+//                                               ghost, so that its tables deliver their integrals
 // * void add_pattern(WallSide, Index field, const GhostLine<Real>&)
 //
 // A fluctuation's ghost is the mean's `mirror` times the cell inside, plus the patterns. So the
@@ -35,6 +37,17 @@ struct Ghost {
 };
 
 enum WallSide : std::size_t { kLowerWall, kUpperWall };
+
+// The time of a stage's input or result, as Polyline takes it.
+struct WallStage {
+  double time = 0;
+  StepSpan step;
+  double inner_share = 1;
+
+  double added_to_value(const Polyline& table) const {
+    return table.between_ends(time, step, inner_share) - table.at(time);
+  }
+};
 
 // Ghosts of a fluctuation beyond a wall. values[n], for n in `cells`, is that of cell (k, i + n) of
 // the whole grid.

@@ -24,6 +24,16 @@ Ghost WallConditions::of_mean(WallSide side, Index field) const {
   return ghost;
 }
 
+double WallConditions::added_in_step(WallSide side, Index field, const WallStage& stage) const {
+  double added = 0;
+  const auto add = [&](const auto& own) {
+    if constexpr (requires { own.added_in_step(side, field, stage); })
+      added += own.added_in_step(side, field, stage);
+  };
+  for (const WallCondition& condition : conditions_) std::visit(add, condition);
+  return added;
+}
+
 KeyTable walls_table() {
   KeyTable table{.name = "walls"};
   for_each_kind<WallCondition>([&]<class Kind>() {

@@ -21,6 +21,7 @@ class WallConditions {
   void set_time(double time);
 
   Ghost of_mean(WallSide side, Index field) const;
+  double added_in_step(WallSide side, Index field, const WallStage& stage) const;
   bool has_patterns() const { return has_patterns_; }
   template <class Real>
   void add_patterns(WallSide side, Index field, const GhostLine<Real>& line) const {

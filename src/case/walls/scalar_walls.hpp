@@ -21,13 +21,23 @@ class ScalarWalls {
       ghost = Ghost::with_value(value->at(time_));
       return;
     }
-    const Grid& grid = settings_->grid;
-    const double flux = scalar.fluxes[side].at(time_);
-    const double slope = flux != 0 ? flux / scalar.diffusivity(settings_->flow) : 0;
-    ghost = Ghost::with_rise(slope * grid.dy(side == kLowerWall ? 0 : grid.ny() - 1));
+    ghost = Ghost::with_rise(rise_for(scalar.fluxes[side].at(time_), scalar, side));
+  }
+  double added_in_step(WallSide side, Index field, const WallStage& stage) const {
+    if (field < kComponents) return 0;
+    const ScalarSettings& scalar = settings_->scalars[field - kComponents];
+    if (const auto& value = scalar.values[side]) return 2 * stage.added_to_value(*value);
+    const Polyline& flux = scalar.fluxes[side];
+    return rise_for(flux.in_step(stage.time, stage.step) - flux.at(stage.time), scalar, side);
   }
 
  private:
+  double rise_for(double flux, const ScalarSettings& scalar, WallSide side) const {
+    const Grid& grid = settings_->grid;
+    const double slope = flux != 0 ? flux / scalar.diffusivity(settings_->flow) : 0;
+    return slope * grid.dy(side == kLowerWall ? 0 : grid.ny() - 1);
+  }
+
   const Case* settings_;
   double time_ = 0;
 };

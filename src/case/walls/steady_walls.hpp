@@ -50,6 +50,11 @@ class SteadyWalls {
                 ? Ghost::with_rise(0)
                 : Ghost::with_value(field == kU ? -(settings_->flow.frame_velocity - u) : w);
   }
+  double added_in_step(WallSide side, Index field, const WallStage& stage) const {
+    const auto& tables = drives_of(*settings_).walls[side];
+    if (!tables || (field != kU && field != kW) || slips(*settings_, side)) return 0;
+    return 2 * stage.added_to_value((*tables)[field == kU ? 0 : 1]);
+  }
 
  private:
   const Case* settings_;

@@ -198,7 +198,7 @@ WholeField curve_of(const Case& settings, const WholeGrid& op, const ReferenceFl
 
 void reference_step(const Case& settings, const Band& band, double h, double long_share,
                     const PoissonSolve& solve, ReferenceFlow& flow) {
-  const WholeGrid op(settings);
+  WholeGrid op(settings);
   const Grid& grid = settings.grid;
   const Table<double>& weight = band.weight();
   // A mean over a step stands at the step's middle.
@@ -225,7 +225,11 @@ void reference_step(const Case& settings, const Band& band, double h, double lon
   // The means, as they would move with no fluctuations. Their own pressure balances their forces on
   // v.
   const Case one_column = column_of(settings);
-  const WholeGrid column(one_column);
+  WholeGrid column(one_column);
+  op.step = column.step = {flow.time, h};
+  for (std::size_t c = 0; c < bands.size(); ++c)
+    op.inner_shares[c] = column.inner_shares[c] = {inner_share(stages, bands[c].joins(0)),
+                                                   inner_share(stages, bands[c].joins(grid.ny()))};
   Level alone{{}, flow.time};
   for (const WholeField& field : now.fields) alone.fields.push_back(op.plane_means(field));
   std::ranges::fill(alone.fields[kV], 0.0);
@@ -237,10 +241,10 @@ void reference_step(const Case& settings, const Band& band, double h, double lon
   for (std::size_t n = 0; n < stages.size(); ++n) {
     const Stage& stage = stages[n];
     const double end_time = flow.time + h * (n + 1 < stages.size() ? stages[n + 1].node : 1);
-    const double force = settings.flow.geostrophic_wind
-                             ? 0
-                             : extrapolated(flow.force, flow.force_before, stage.node * h) +
-                                   added_force(settings, flow.time, h, stage.node);
+    const double force = (settings.flow.geostrophic_wind
+                              ? 0
+                              : extrapolated(flow.force, flow.force_before, stage.node * h)) +
+                         added_force(settings, flow.time, h, stage.node);
     const WholeField phi = relaxed(settings, op, now);
     const WholeField p = op.field([&](Cell cell) {
       return pressure_at(stage.node * h, cell) + curved[n] * op.at(curve, cell) +

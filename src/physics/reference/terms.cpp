@@ -50,11 +50,14 @@ Vector relative_velocity(const WholeGrid& whole, const Level& now, int c, Cell c
   return u;
 }
 
-// With the pressure gradient that balances it on the geostrophic wind.
+// With the pressure gradient that balances it on the geostrophic wind. Along x, the change of that
+// is the added force.
 double coriolis(const WholeGrid& whole, const Level& now, int c, Cell cell) {
   const FlowSettings& flow = whole.settings.flow;
   if (flow.rotation == Vector{}) return 0;
-  const Vector u = relative_velocity(whole, now, c, cell, wind_at(whole.settings, now.time));
+  const InPlane wind =
+      c == kU ? wind_at(whole.settings, 0) : wind_at(whole.settings, now.time, whole.step);
+  const Vector u = relative_velocity(whole, now, c, cell, wind);
   const int a = (c + 1) % kComponents;
   const int b = (c + 2) % kComponents;
   return -2 * (flow.rotation[a] * u[b] - flow.rotation[b] * u[a]);
@@ -69,7 +72,8 @@ double drag(const WholeGrid& whole, const Level& now, int c, Cell cell) {
   const double top = c == kV ? (faces[j] + faces[j + 1]) / 2 : faces[j + 1];
   const double covered = std::clamp(faces[0] + settings.canopy.height, bottom, top) - bottom;
   if (covered == 0) return 0;
-  const Vector u = relative_velocity(whole, now, c, cell, wall_velocity_at(settings, 0, now.time));
+  const Vector u =
+      relative_velocity(whole, now, c, cell, wall_velocity_at(settings, 0, now.time, whole.step));
   return -settings.canopy.drag * covered / (top - bottom) * std::hypot(u[kU], u[kV], u[kW]) * u[c];
 }
 
@@ -106,8 +110,9 @@ double mapped_forces(const WholeGrid& whole, const Level& now, int field, Cell c
   double rate = 0;
   for (const terms::MappedForce& force : terms::Forces::of(settings)) {
     const auto given = [&](const std::string& name) {
-      return force.maps.contains(name) ? force.factor.at(now.time) * value_of(force.maps.at(name))
-                                       : 0;
+      return force.maps.contains(name)
+                 ? force.factor.in_step(now.time, whole.step) * value_of(force.maps.at(name))
+                 : 0;
     };
     if (field >= kComponents) {
       if (force.scalar == settings.scalars[field - kComponents].name) rate += given("source");

@@ -19,10 +19,13 @@ double WholeGrid::at(const Level& u, int field, Cell c) const {
 
 double WholeGrid::ghost(int field, Cell c, double time, double inside) const {
   const bool top = c[kV] > 0;
+  const auto on_wall = [&](const Polyline& table) {
+    return table.between_ends(time, step, inner_shares[field][top]);
+  };
   if (field >= kComponents) {
     const ScalarSettings& scalar = settings.scalars[field - kComponents];
-    if (const auto& value = scalar.values[top]) return 2 * value->at(time) - inside;
-    const double flux = scalar.fluxes[top].at(time);
+    if (const auto& value = scalar.values[top]) return 2 * on_wall(*value) - inside;
+    const double flux = scalar.fluxes[top].in_step(time, step);
     if (flux == 0) return inside;
     return inside +
            flux * scalar.prandtl / settings.flow.viscosity * grid.dy(top ? grid.ny() - 1 : 0);
@@ -30,7 +33,9 @@ double WholeGrid::ghost(int field, Cell c, double time, double inside) const {
   const WallSettings& walls = settings.walls;
   if (field == kV) return 0;
   if (top && walls.open) return inside;
-  const auto [u, w] = wall_velocity_at(settings, top ? 1 : 0, time);
+  const auto& tables = drives_of(settings).walls[top];
+  const auto [u, w] = tables ? InPlane{on_wall((*tables)[0]), on_wall((*tables)[1])}
+                             : wall_velocity_at(settings, top ? 1 : 0, 0);
   const double frame = settings.flow.frame_velocity;
   if (field == kU) return 2 * (u - frame) - inside;
   const Oscillation wave = walls.oscillation.value_or(Oscillation{});

@@ -66,6 +66,9 @@ class WholeGrid {
 
   const Case& settings;
   const Grid& grid;
+  // For the tables in time: the step, and the inner_share of each field on the two walls.
+  StepSpan step;
+  std::array<std::array<double, 2>, kComponents + kMostScalars> inner_shares{};
 
  private:
   // The distance to a cell's centre from the one behind.

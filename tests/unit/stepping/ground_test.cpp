@@ -142,6 +142,70 @@ TEST(Ground, TheFlowThroughItFallsWithTheStep) {
   EXPECT_LT(seepage(0.01), 0.3 * at_long_step);
 }
 
+Case open_channel_over(const CellMap& heights, std::string_view flow) {
+  return with_file(fmt::format(R"(
+    grid = {{ size = [2, 1, 1], cells = [24, 16, 12] }}
+    walls.top = "free-slip"
+    flow = {{ {} }}
+    initial.kind = "laminar"
+    surface.path = "a")",
+                               flow),
+                   {{"height", heights}});
+}
+
+CellMap lone_wall() {
+  return map_of(12, 24, [](double k, double i) { return k < 4 && i < 2 ? 0.25 : 0; });
+}
+
+TEST_P(EachMethod, UnderAHundredthOfTheFrictionVelocitySeepsThroughALoneWall) {
+  const Case settings = open_channel_over(lone_wall(), "re_bulk = 500");
+  Outcome end = simulate_until(settings, GetParam(), 3);
+  EXPECT_LT(fastest_in_ground(settings, end), 0.01 * std::sqrt(end.rows.back().wall_stress));
+}
+
+TEST_P(EachMethod, NoMoreSeepsThroughAtASuddenChangeOfTheDrive) {
+  for (const char* drive :
+       {"bulk_velocity = [[1, 1], [1.3, 1.5]]", "pressure_gradient = [[1, 0.02], [1.001, 2]]",
+        "bulk_velocity = 1, pulsation = { amplitude = 0.1, period = 0.5 }"}) {
+    const Case settings =
+        open_channel_over(lone_wall(), fmt::format("viscosity = 0.005, {}", drive));
+    Outcome now = simulate_until(settings, GetParam(), 0.9);
+    double fastest = 0, impulse = 0;
+    while (now.rows.back().time < 1.4) {
+      now = simulate(settings, {.scheme = GetParam(), .saved = &now});
+      fastest = std::max(fastest, fastest_in_ground(settings, now));
+      impulse += now.rows.back().dt * std::abs(now.rows.back().wall_stress);
+    }
+    EXPECT_LT(fastest, 0.01 * std::sqrt(impulse / 0.5)) << drive;
+  }
+}
+
+TEST(Ground, AFenceOfOneCellStopsTheFlowUpToItsCrestAndKeepsItsVolume) {
+  for (const int c : {kU, kW})
+    for (const double base : {0.0, 0.125}) {
+      const auto fence = [&](double k, double i) {
+        return base + ((c == kU ? i : k) == 5 ? 0.25 : 0);
+      };
+      const Case settings = open_channel_over(map_of(12, 24, fence), "re_bulk = 200");
+      const auto ground = ground_of(settings);
+      const Ground::Component& seen = ground->components.at(c);
+      double fluid = 0;
+      for (Index j = 0; j < settings.grid.ny(); ++j) {
+        EXPECT_EQ(*seen.rates.from(j, 5, 5) == kRateInSolid, settings.grid.y(j) + 1 < base + 0.25)
+            << j;
+        fluid += seen.volume_share[j] * settings.grid.dy(j);
+      }
+      EXPECT_NEAR(fluid, 1 - relief_of(settings).mean_height, 1e-7);
+    }
+}
+
+TEST(Ground, TheStressOverAMapKeepsItsSign) {
+  const Case settings = open_channel_over(lone_wall(), "viscosity = 0.01, bulk_velocity = -1");
+  Row last = simulate(settings, {.steps = 20}).rows.back();
+  EXPECT_LT(last.wall_stress, 0);
+  EXPECT_EQ(last.wall_stress, last["bottom_stress_x"]);
+}
+
 // Corners, slots and thin plates have the modes that the seepage must damp.
 TEST_P(EachMethod, AFlowOverJaggedGroundSettlesOnAnyCells) {
   const auto jagged = [](double k, double i) {

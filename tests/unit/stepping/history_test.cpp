@@ -29,5 +29,13 @@ TEST(History, OfEachReleasedFormatHasItsNumbersInTheirPlaces) {
   }
 }
 
+TEST(History, OfFormatSixKeepsItsRemainders) {
+  std::vector<double> values(26 + 2, 5.0);
+  values[0] = std::bit_cast<double>(Index{6});
+  const SavedHistory saved = decode_history(bytes_of(std::span(values)));
+  EXPECT_EQ(saved.history.accurate.stable, 5);
+  EXPECT_EQ(saved.remainders.size(), 2U);
+}
+
 }  // namespace
 }  // namespace millrace

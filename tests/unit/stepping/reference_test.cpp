@@ -66,7 +66,6 @@ void impose_long_share(Outcome& outcome, double size, double share) {
   outcome.scalars = encode(saved);
 }
 
-// A wind has no corner within the steps, since only the real step takes its mean over each.
 void change_drives(Case& settings) {
   Drives& drives = settings.own.edit<Drives>();
   const auto from = [](double first, double until, double rise = 0.1) {
@@ -76,8 +75,8 @@ void change_drives(Case& settings) {
   const auto [u, w] = settings.walls.bottom_velocity;
   drives.walls[0] = {from(u, 0.2), from(w, 0.3)};
   if (const auto wind = flow.geostrophic_wind) {
-    drives.wind = {from((*wind)[0], 1), from((*wind)[1], 1)};
-    drives.along_x = from(*flow.pressure_gradient, 1, 0.2 * flow.rotation[kV]);
+    drives.wind = {from((*wind)[0], 0.1), from((*wind)[1], 0.3)};
+    drives.along_x = from(*flow.pressure_gradient, 0.3, 0.2 * flow.rotation[kV]);
   } else {
     drives.along_x = from(flow.bulk_velocity ? *flow.bulk_velocity : *flow.pressure_gradient, 0.3);
     drives.pulsation = {0.05, 3};
@@ -103,7 +102,7 @@ void add_maps(Case& settings) {
            {"force_z", random_map(1, nz, nx)},
            {"linear_drag", random_map(ny, nz, 1)},
            {"quadratic_drag", random_map(ny, nz, nx)}},
-          Polyline::through({{0, 0.5}, {1, 1}})}};
+          Polyline::through({{0, 0.5}, {0.2, 0.9}, {1, 1}})}};
   if (!settings.scalars.empty())
     all.push_back({{{"source", random_map(ny, nz, nx)}}, -2, settings.scalars.back().name});
 }
@@ -148,7 +147,7 @@ void add_features(int trial, Case& settings) {
   change_drives(settings);
   for (ScalarSettings& scalar : settings.scalars) {
     if (scalar.values[0]) scalar.values[0] = Polyline::through({{0.1, 1}, {0.3, 0.5}});
-    if (!scalar.values[1]) scalar.fluxes[1] = Polyline::through({{0, flux}, {1, -flux}});
+    if (!scalar.values[1]) scalar.fluxes[1] = Polyline::through({{0, flux}, {0.22, 0}, {1, -flux}});
   }
 }
 

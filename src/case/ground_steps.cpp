@@ -1,0 +1,110 @@
+#include "case/ground_steps.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "case/drives.hpp"
+#include "case/relief.hpp"
+#include "case/scales.hpp"
+#include "case/terms/forces.hpp"
+
+namespace millrace::inline cases {
+namespace {
+
+// Parts of the friction velocity: that at which a solid point may be held, and that which a step
+// may add to the fluid unforeseen. A bluff body magnifies the second.
+constexpr double kMostSeepage = 0.007;
+constexpr double kMostUnforeseen = 0.002;
+// Of its distance from a change, which a step may be longer than the step at that change.
+constexpr double kShareOfDistance = 0.05;
+
+// The highest rate that any change of the forces asks for at one time.
+class Jolts {
+ public:
+  Jolts(double time, double allowed) : time_(time), allowed_(allowed) {}
+
+  double rate() const { return rate_; }
+
+  // The force is `scale` times the table.
+  void add_force(const Polyline& table, double scale) {
+    const std::vector<Polyline::Point>& points = table.points();
+    const double range = scale * (table.greatest() - table.least());
+    for (std::size_t n = 1; n < points.size(); ++n) {
+      const Polyline::Point from = points[n - 1], to = points[n];
+      if (const double change = scale * std::abs(to[1] - from[1]); change > 0)
+        add(from[0], to[0], step_for(change, to[0] - from[0], range));
+    }
+  }
+
+  // The force is the table's slope.
+  void add_flow_rate(const Polyline& table) {
+    const std::vector<Polyline::Point>& points = table.points();
+    const auto length = [&](std::size_t n) -> double {
+      return n == 0 || n == points.size() ? INFINITY : points[n][0] - points[n - 1][0];
+    };
+    const auto slope = [&](std::size_t n) {
+      return std::isinf(length(n)) ? 0 : (points[n][1] - points[n - 1][1]) / length(n);
+    };
+    double steepest = 0;
+    for (std::size_t n = 1; n < points.size(); ++n)
+      steepest = std::max(steepest, std::abs(slope(n)));
+    for (std::size_t n = 0; n < points.size(); ++n) {
+      const double change = std::abs(slope(n + 1) - slope(n));
+      if (change == 0) continue;
+      // Corners that are closer than a step add up.
+      const double among_others =
+          step_for(change, std::min(length(n), length(n + 1)), 2 * steepest);
+      add(points[n][0], points[n][0], std::min(allowed_ / change, among_others));
+    }
+  }
+
+  // For a force that may change at this rate at any time.
+  void add_slope(double slope) { rate_ = std::max(rate_, std::sqrt(slope / allowed_)); }
+
+ private:
+  // No step misses more than the force's whole range.
+  double step_for(double change, double duration, double range) const {
+    return std::max(allowed_ / range, std::sqrt(allowed_ * duration / change));
+  }
+  void add(double from, double to, double step) {
+    const double distance = std::max({from - time_, time_ - to, 0.0});
+    rate_ = std::max(rate_, 1 / (step + kShareOfDistance * distance));
+  }
+
+  double time_, allowed_;
+  double rate_ = 0;
+};
+
+}  // namespace
+
+double rate_for_seepage(double seepage, double friction_velocity) {
+  return friction_velocity > 0 ? seepage / (kMostSeepage * friction_velocity) : 0;
+}
+
+double rate_for_jolts(const Case& settings, double time, double friction_velocity) {
+  if (!relief_of(settings).exists() || relief_of(settings).period(settings.grid).size() == 1 ||
+      friction_velocity == 0)
+    return 0;
+  Jolts jolts(time, kMostUnforeseen * friction_velocity);
+  const Drives& drives = drives_of(settings);
+  const bool by_flow_rate = settings.flow.bulk_velocity.has_value();
+  if (drives.along_x)
+    by_flow_rate ? jolts.add_flow_rate(*drives.along_x) : jolts.add_force(*drives.along_x, 1);
+  if (const auto& pulsation = drives.pulsation)
+    jolts.add_slope(std::abs(pulsation->amplitude) * pulsation->frequency() *
+                    (by_flow_rate ? pulsation->frequency() : 1));
+  if (drives.wind) jolts.add_force((*drives.wind)[0], 2 * std::abs(settings.flow.rotation[kV]));
+  for (const terms::MappedForce& force : terms::Forces::of(settings)) {
+    if (!force.factor.varies()) continue;
+    const double speed = usual_speed(settings);
+    double strongest = 0;
+    for (const auto& [name, map] : force.maps)
+      strongest += map.strongest() * (name == "quadratic_drag" ? speed * speed
+                                      : name == "linear_drag"  ? speed
+                                                               : 1);
+    jolts.add_force(force.factor, strongest);
+  }
+  return jolts.rate();
+}
+
+}  // namespace millrace::inline cases

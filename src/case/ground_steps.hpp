@@ -1,0 +1,17 @@
+// What solid ground asks of the step, so that the flow through it stays under 1% of the friction
+// velocity. Each rate is one over the longest such step.
+#pragma once
+
+#include "case/case.hpp"
+
+namespace millrace::inline cases {
+
+// `seepage` is the greatest velocity at which a solid point is held, over the step.
+double rate_for_seepage(double seepage, double friction_velocity);
+
+// The pressure is extrapolated, so a step misses a sudden change of the force that drives the flow,
+// and its projection lets that much into the ground. Steps therefore shrink gradually towards each
+// such change, and grow again after it. It is 0 if the ground does not stand in the flow's way.
+double rate_for_jolts(const Case& settings, double time, double friction_velocity);
+
+}  // namespace millrace::inline cases
