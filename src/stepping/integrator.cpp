@@ -316,11 +316,13 @@ void Integrator<Real>::stop_in_ground() {
 
 // From trials of the first stage, which leave the velocity alone. Without a band the first trial is
 // exact. With one they stay bounded where the instantaneous values do not, as for slip at a wall.
+// Solid ground lets each trial find only a part of what is left.
 template <class Real>
 void Integrator<Real>::find_first_pressure() {
   history_.force = settings.flow.pressure_gradient.value_or(0);
   const double dt = history_.next_dt;
-  for (int trial = 0; trial < kFirstTrials; ++trial) {
+  const int trials = stepper_.mean_equations().ground ? kPassesToStopInGround : kFirstTrials;
+  for (int trial = 0; trial < trials; ++trial) {
     const StageTask task{kStages[0], dt, history_.force, kTakeP, end_of(0, dt)};
     predict({&task, 1}, now_, now_, {other_, task.stage.rate * dt, kTakeP}, dt);
     take_pressure(task.force + correct());

@@ -199,6 +199,14 @@ TEST(Ground, AFenceOfOneCellStopsTheFlowUpToItsCrestAndKeepsItsVolume) {
     }
 }
 
+TEST_P(EachMethod, AStartFromASteadyFlowHasItsDragAtOnce) {
+  Case settings = over(kSinusoid, "viscosity = 0.01, bulk_velocity = 1");
+  settings.initial.kind = StartKind::laminar;
+  Outcome parent = simulate_until(settings, GetParam(), 6);
+  Outcome child = simulate(settings, {.scheme = GetParam(), .velocity = &parent.arrays});
+  EXPECT_NEAR(child.rows[0]["surface_stress"] / parent.rows.back()["surface_stress"], 1, 0.01);
+}
+
 TEST(Ground, TheStressOverAMapKeepsItsSign) {
   const Case settings = open_channel_over(lone_wall(), "viscosity = 0.01, bulk_velocity = -1");
   Row last = simulate(settings, {.steps = 20}).rows.back();
