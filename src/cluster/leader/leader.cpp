@@ -11,6 +11,7 @@
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/dispatch/dispatcher.hpp"
 #include "cluster/leader/jobs/announcements.hpp"
+#include "cluster/leader/kept/copying.hpp"
 #include "cluster/leader/kept/errands.hpp"
 #include "cluster/leader/machines/breakdown.hpp"
 #include "cluster/leader/machines/claims.hpp"
@@ -219,6 +220,7 @@ Leader::Leader(Index term, const StoredState& stored, const MachineFigures& mach
   state_->called_at = now;
   load(cluster, stored);
   state_->timeline.load(stored, records);
+  doubt_places(cluster, records);
   state_->repairer.on_tick();
 }
 
@@ -317,7 +319,8 @@ void Leader::on_request(double now, Index request_id, const Request& request) {
   if (request.action == "accept-loss") {
     std::optional<bool> deletes;
     read_member(request.body, "delete_saves", deletes);
-    if (const auto objection = state_->timeline.objection(deletes))
+    if (const auto objection =
+            state_->timeline.objection(deletes, request.body.value("was_warned", false)))
       return state_->objections.push_back({request_id, {400, {{"error", *objection}}}});
     answer = [reply = state_->accept_loss(request)] { return reply; };
   } else if (state_->timeline.is_behind()) {

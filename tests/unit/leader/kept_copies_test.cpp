@@ -1,4 +1,6 @@
 // When jobs are copied outside the cluster, and how they go on from those copies.
+#include <gtest/gtest-spi.h>
+
 #include "leader/target_model.hpp"
 #include "leader/weak_saves.hpp"
 
@@ -111,10 +113,32 @@ TEST_F(KeptCopies, ADeletedJobHoldsNothing) {
   target_.seconds = kForEver;
   start(with_output(100));
   world_.run_until(job_, "finished", 60);
-  world_.ask("delete", job_);
+  world_.run_for(20);  // until the copy counts as slow
+  EXPECT_EQ(world_.ask("delete", job_).body["warning"], "it has no kept copy");
   world_.run_for(5);
   EXPECT_TRUE(world_.store.manifests.empty());
   EXPECT_TRUE(world_.leader().errands().empty());
+}
+
+TEST_F(KeptCopies, ADeletionWaitsForTheLastCopy) {
+  start(small_case(1, 100));
+  world_.run_until(job_, "finished", 60);
+  while (world_.ask("delete", job_).status == 503) world_.run_for(1);
+  EXPECT_TRUE(world_.leader().queue().empty());
+  EXPECT_EQ(target_.generations.rbegin()->second.front().id.step, Step(100));
+}
+
+TEST_F(KeptCopies, ABranchsStartIsFetchedThoughItsParentHasSavedSince) {
+  start(small_case(1, 40));
+  await_copy_of(40);
+  const JobId child = world_.submit(branch(small_case(1, 20)));
+  world_.ask("pause", child);
+  world_.ask("extend", job_, {{"steps", 60}});
+  await_copy_of(60);
+  ASSERT_EQ(world_.status(child)["saved_step"], 0);
+  replace_all_disks();
+  world_.ask("resume", child);
+  world_.run_until(child, "finished", 200);
 }
 
 TEST_F(KeptCopies, AFolderThatAnotherClusterWritesIsLeftAsItIs) {
@@ -251,6 +275,33 @@ TEST_F(KeptCopies, RecordsStayFewWhileTheTargetIsDownAndAreAllKeptOnceItIsBack) 
   expect_whole();
 }
 
+TEST_F(KeptCopies, KnownIssueRecordsThatWereJoinedWhileTheTargetWasDownAreNotComputedAgain) {
+  start_saving_often(1000);
+  await_copy_of(2);
+  target_.denies_until = kForEver;
+  world_.run_until(job_, "finished", 1000);
+  replace_all_disks();
+  target_.denies_until = 0;
+  world_.run_for(2000);
+  const auto lost = std::ranges::count_if(world_.store.manifests, [&](const auto& each) {
+    return !world_.machines.is_whole(each.second);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
+}
+
+TEST_F(KeptCopies, NoJoinSpansRecordsWhoseManifestIsLost) {
+  start_saving_often();
+  const DatasetId lost = *std::ranges::find_if(world_.store.kept, [](const DatasetId& id) {
+    return id.kind == DatasetKind::records && id.step == Step(14);
+  });
+  world_.store.state.files.erase(leader::dataset_key(lost));
+  world_.store.state.lost.insert(leader::dataset_key(lost));
+  world_.replace_leader(0);
+  world_.run_for(200);
+  for (const DatasetId& id : world_.store.kept)
+    EXPECT_FALSE(term_that_joins(id) && id.step > lost.step);
+}
+
 TEST_F(KeptCopies, RecordsThatTheTargetHasStayAsItHasThemHoweverLongItIsDown) {
   start_saving_often();
   await_copy_of(100);
@@ -291,6 +342,55 @@ TEST_F(KeptCopies, NoGenerationRemovesJoinedRecordsThatAreJustReplacingTheirPart
   });
   world_.run_for(400);
   EXPECT_GE(joined.size(), 10);
+}
+
+TEST_F(KeptCopies, ACopyOfTheClusterBeginsAPlaceOfItsOwn) {
+  start();
+  await_copy_of(200);
+  pause();
+  world_.run_for(10);
+  const auto before = target_.generations;
+  const std::string original = record().place;
+  world_.records = leader::Records::copied;
+  world_.replace_leader(1);
+  world_.run_for(20);
+  EXPECT_NE(status()["kept"]["place"], original);
+  EXPECT_THAT(generations(), testing::ElementsAre(saved()));
+  world_.ask("resume", job_);
+  world_.run_for(200);
+  for (const auto& [name, datasets] : before) EXPECT_TRUE(target_.generations.contains(name));
+}
+
+TEST_F(KeptCopies, RecordsThatMayBeOldHaveEachPlaceLookedAt) {
+  start(small_case(1, 40));
+  await_copy_of(40);
+  const Index before = target_.copies;
+  world_.records = leader::Records::maybe_old;
+  world_.replace_leader(1);
+  world_.run_for(200);
+  EXPECT_EQ(target_.copies, before + 1);
+}
+
+TEST_F(KeptCopies, AGenerationThatCannotBeReadGivesWayToTheOneBefore) {
+  start(with_output(300));
+  await_copy_of(300);
+  const auto before = results();
+  target_.unreadable = {record().generations.back().save};
+  target_.denies_until = world_.now + 200;  // so that both have failed
+  replace_all_disks();
+  world_.run_for(300);
+  expect_whole();
+  EXPECT_EQ(results(), before);
+}
+
+TEST_F(KeptCopies, AnAbsentTargetGivesWayToAFallback) {
+  start();
+  stop_others();
+  await_copy_of(200);
+  target_.denies_until = kForEver;
+  lose_own_disk();
+  start_others();
+  await_a_new_save(300);
 }
 
 TEST_F(KeptCopies, AFormerTargetIsReadWithItsOwnKeys) {
