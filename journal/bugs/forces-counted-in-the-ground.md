@@ -11,5 +11,5 @@ And the stress along z was compared with the fluid that the points of u see.
 **Fix.** A force counts by each point's share of fluid, and each component has its own share. The three figures became 0.02%, 0.08% and 1.8%.
 The `SolidGround` tests hold them.
 
-**Left.** `stress/coriolis` comes from the planes' means, though the step interpolates a little of that force onto solid points. Over cubes of
+**Left at first,** and [fixed before the release](drag-of-cubes.md). `stress/coriolis` comes from the planes' means, though the step interpolates a little of that force onto solid points. Over cubes of
 two cells that are taller than the Ekman depth, the balance misses by 3.5%. A turbine's smoothed force is still counted where it reaches the ground.

@@ -25,8 +25,9 @@ constexpr double kGrowthPerDecade = 1.4;
 constexpr double kHeightOfLag = 30;
 constexpr double kStepOfLag = 0.6;
 constexpr std::array kBroadGusts{4.5, 0.68, 2.4};
-// Over ground that varies along x, three turbulent runs took 0.41 to 0.54 of a flat wall's step.
-constexpr double kShareOverRoughGround = 0.47;
+// Over ground that varies along x, three turbulent runs took 0.41 to 0.54 of a flat wall's step
+// without the limit on seepage. That limit left 0.60 and 0.69 of it in two.
+constexpr double kShareOverRoughGround = 0.31;
 
 bool stays_laminar(const Case& settings) {
   const FlowSettings& flow = settings.flow;

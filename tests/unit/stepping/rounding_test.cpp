@@ -1,5 +1,6 @@
 // Round-off, above all a float's, must not choose the step or the flow.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 #include <numbers>
@@ -139,6 +140,13 @@ TEST_P(EachScheme, TheRoundingOfAMeanDoesNotSetTheStepNearRest) {
     EXPECT_LT(distance(whole.arrays, cut.arrays), 1e-12) << noise;
     EXPECT_GT(whole.rows.back().time, 0.95 * at_rest.rows.back().time) << noise;
   }
+}
+
+TEST(Layouts, KnownIssueConvectionThatGrowsFromNoiseNearTheRoundingParts) {
+  const Case settings = conduction(301, -1, 1e-10);
+  const double gap = distance(simulate(settings, {Scheme::rk3_one_solve, 100}).arrays,
+                              simulate(settings, {Scheme::rk3_one_solve, 100, 2, 2}).arrays);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(gap, 1e-10), "gap");
 }
 
 // Any fluctuation would grow.

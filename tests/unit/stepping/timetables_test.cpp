@@ -71,6 +71,7 @@ TEST_P(EachMethod, RandomTablesOfForcesAndWindsDeliverTheirImpulses) {
       kind = "rest"
       [flow]
       viscosity = 0
+      pressure_gradient = 1e-20
       frame_velocity = 0)");
     settings.time.dt = dt;
     settings.flow.rotation[kV] = 1e-9;
@@ -79,7 +80,7 @@ TEST_P(EachMethod, RandomTablesOfForcesAndWindsDeliverTheirImpulses) {
     settings.own.edit<terms::Forces::Settings>().all = {{{{"force_x", everywhere(1)}}, factor}};
     Outcome end = simulate_until(settings, GetParam(), kEnd);
     EXPECT_NEAR(total_of(end, settings.grid, "u", evenly), 2 * integral_of(factor), 1e-6);
-    EXPECT_NEAR(total_of(end, settings.grid, "w", evenly), -4 * integral_of(wind), 1e-6);
+    EXPECT_NEAR(total_of(end, settings.grid, "w", evenly), -4e-9 * integral_of(wind), 1e-6);
   }
 }
 
@@ -88,11 +89,12 @@ TEST_P(EachMethod, RandomTablesOfForcesAndWindsDeliverTheirImpulses) {
 TEST_P(EachMethod, RandomTablesOfAWallsValueAndVelocityDeliverTheirIntegrals) {
   constexpr double kViscosity = 1e-3;
   std::mt19937 random(3);
-  for (const double stretch : {0.5, 3.0})
+  for (const Index ny : {32, 400})  // diffusion is explicit throughout, and then implicit
     for (const double dt : {0.03, 0.11}) {
-      Case settings =
-          case_of(fmt::format("size = [8, 2, 8]\ncells = [4, 32, 4]\nstretch = {}", stretch),
-                  fmt::format("[initial]\nkind = 'rest'\n[flow]\nviscosity = {}", kViscosity));
+      Case settings = case_of(
+          fmt::format("size = [8, 2, 8]\ncells = [4, {}, 4]\nstretch = 0", ny),
+          fmt::format("[initial]\nkind = 'rest'\n[flow]\npressure_gradient = 1e-3\nviscosity = {}",
+                      kViscosity));
       settings.time.dt = dt;
       const Polyline value = random_table(random, 1), velocity = random_table(random, 1);
       settings.scalars = {{"a", 1, {value, std::nullopt}, {}, 0, 0, 0}};

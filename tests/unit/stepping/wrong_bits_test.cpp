@@ -2,6 +2,7 @@
 #include "base/wrong_bits.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -261,6 +262,23 @@ TEST_P(EachMethod, ABlowUpIsNotTakenForWrongBits) {
     EXPECT_THROW(step_on(), BlowUp);
     EXPECT_NO_THROW(simulation.verify());
   });
+}
+
+TEST(Restore, KnownIssueAFlipInAFieldThatIsBeingReadIsNotFound) {
+  struct Struck : Arrays {
+    explicit Struck(const Arrays& sound) : Arrays(sound) {}
+    void read_split(std::string_view name, const AnyView& into,
+                    std::span<double> profile) override {
+      Arrays::read_split(name, into, profile);
+      flip(*std::get<View>(into).first, 0);
+    }
+  };
+  Outcome saved = simulate(heated_channel(), {});
+  Struck source(saved.arrays);
+  const std::string found = finding(
+      {.steps = 0, .saved = &saved},
+      [&](Simulation& simulation, Team&) { simulation.restore(saved.scalars, source); }, verify);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(found, ""), "found");
 }
 
 }  // namespace
