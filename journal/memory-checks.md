@@ -111,10 +111,9 @@ were added, and did not change with those of the step or the sheets. The aim of 
 
 ## Left open
 
-- The solve's faces and amplitudes rest while a rank waits for its ring. They are about 1% of the memory, and on many machines
-  that wait is long. Two sums for each join would cover them, for about 0.2% [calc].
-- With several threads, a halo's messages along z wait unsealed until those along x have arrived. The campaign uses one thread.
-- A restore takes each field's sum once it has read all of it, and not chunk by chunk.
+The solve's waiting faces and amplitudes, and the halos that several threads hold back, were once in this list, and now have sums.
+
+- A restore takes each field's sum once it has read all of it, and not chunk by chunk (`Restore.KnownIssue...`).
 - The transposing solves are checked only at their ends. The planner chose the surface method for each of eight plans tried.
 
 ## The random flips of 0.4.0, by precision

@@ -40,7 +40,7 @@ The two layouts' steps differed by over 1e-10 of themselves in 52 of these flows
 too low lets the buoyancy see it, and too high brings the noise back. Held apart, no force can see it, no flow had such steps, and there is nothing to tune.
 
 **What is left.** A flow that grows from noise near the rounding magnifies whatever the layouts round differently, starting with that noise.
-Convection from 1e-10 on a mean of 300 was seen to part by 1e-7. No rule for the step can help, and the promise now says so.
+Convection from 1e-10 on a mean of 300 was seen to part by 1e-7. No rule for the step can help, but [finer ghosts did](faint-noise-parts-layouts.md).
 
 **Test.** In `tests/unit/stepping/rounding_test.cpp`. `NoThresholdOfTheScalarsLimitPartsTwoLayouts` was the expected failure.
 `TheRoundingOfAMeanDoesNotSetTheStepNearRest` has the case that undid the previous try, and `ASaveKeepsTheRemaindersOfAScalarsMeans` the save.

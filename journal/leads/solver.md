@@ -20,3 +20,7 @@
 | Three steps took 150 s with 16,384 cells in y on two pencils | No wrong answer: it took 34 s here and finished. The modes of the pressure are a matrix of a gigabyte on each pencil, and nearly all the time was the system's, not arithmetic |
 | A driven scalar that 9815563 saved counts as blown up at its first step in later builds | Not changed. That build was no release, and its format 5 held a scalar's first spread where today's holds its present bound. The save is unharmed, and a new job can start from its field. Saves of every release have neither, and go on |
 | The test of a mixed scalar's conservation went from 3e-9 to 1e-8 | The test was at fault, for it held one random walk to about two of its standard deviations. With a fixed `dt`, this build and 78634f5 have the same error for each of 48 seeds, and three pass 3e-9. The root mean square of six walks is now held to 3e-9, and each step to 1.5e-9 |
+| Going on over a sinusoid lowered the first step's drag by 6% | Fixed. It was 5.1% here. In the ground, each trial for the first pressure finds only a part of it, so there are now 30, which leave 0.65%: `AStartFromASteadyFlowHasItsDragAtOnce` |
+| A pulsation of period 0.5 over ground left the drag 4 to 5% of its peak out | It was 3.8% here, against a quarter of the step. [The limit for sudden changes](../bugs/gust-blows-through-the-ground.md) leaves 1.2% |
+| Dissipation over random ground was 2.3% low | Not reproduced. On 32 x 24 x 16 cells, over three time units of one flow, it was 0.21% below that at a sixth of the step. The limit on seepage halves that step, and leaves 0.08% |
+| Flips in a plane's position, an average's period and a spectrum's weight got through | [Fixed](../bugs/flip-in-the-viscosity-gets-through.md) |

@@ -63,20 +63,22 @@ int bits_in_float(const Case& settings, const Layout& layout) {
 
 }  // namespace
 
-// In double a ghost is within one rounding of the usual size. In float only the fluctuation sets
-// the scale, so that a tiny wave keeps its digits; v is then the finest component, and can spare a
-// bit.
+// In double a ghost is within one rounding of the usual size. After a faint start, and in float,
+// only the fluctuation sets the scale, so that a tiny wave keeps its digits. In float v is then the
+// finest component, and can spare a bit.
 template <class Real>
 std::vector<Rounding> ghost_roundings(const Case& settings, const Layout& layout,
-                                      std::span<const FieldKind> fields, bool inherited) {
+                                      std::span<const FieldKind> fields, GhostNeeds needs) {
   constexpr int kMost = GhostCoder<Real>::kMostBits;
   const int in_float = bits_in_float(settings, layout);
-  const int more = inherited ? 0 : needs_every_bit(settings) ? kMost : bits_for_shape(settings);
+  const int more = needs.inherited             ? 0
+                   : needs_every_bit(settings) ? kMost
+                                               : bits_for_shape(settings);
   std::vector<Rounding> roundings;
   for (const FieldKind& field : fields) {
     const int bits = std::min(in_float - (field.face == kV ? 1 : 0), kMost) + more;
     roundings.push_back(std::is_same_v<Real, double>
-                            ? Rounding{kMost, field.usual_size}
+                            ? Rounding{kMost, needs.faint_start ? 0 : field.usual_size}
                             : Rounding{std::min(bits, kMost), 0, std::max(bits - kMost, 0)});
   }
   return roundings;

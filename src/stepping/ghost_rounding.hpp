@@ -8,9 +8,15 @@
 
 namespace millrace::inline stepping {
 
-// For each of these fields, which begin with the velocity. History says what is `inherited`.
+// What a job's past asks of the rounding, as History has it.
+struct GhostNeeds {
+  bool inherited = false;
+  bool faint_start = false;
+};
+
+// For each of these fields, which begin with the velocity.
 template <class Real>
 std::vector<Rounding> ghost_roundings(const Case& settings, const Layout& layout,
-                                      std::span<const FieldKind> fields, bool inherited = false);
+                                      std::span<const FieldKind> fields, GhostNeeds needs = {});
 
 }  // namespace millrace::inline stepping

@@ -3,7 +3,6 @@
 #include <cstring>
 
 #include "base/dispatch.hpp"
-#include "stepping/ghost_rounding.hpp"
 
 namespace millrace::inline stepping {
 namespace {
@@ -88,8 +87,8 @@ Halo<Real>::Halo(const Block& block, Index depth, const Case& settings, RestingS
 }
 
 template <class Real>
-void Halo<Real>::set_inherited(bool inherited) {
-  roundings_ = ghost_roundings<Real>(settings_, block_.team.layout, kinds_, inherited);
+void Halo<Real>::round_for(GhostNeeds needs) {
+  roundings_ = ghost_roundings<Real>(settings_, block_.team.layout, kinds_, needs);
   for (Neighbour& neighbour : neighbours_)
     for (Stream* stream : {&neighbour.out, &neighbour.in})
       stream->plan = GhostPlan(stream->boxes, stream->side, roundings_, kVectorValues<Real>);

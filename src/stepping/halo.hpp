@@ -7,6 +7,7 @@
 #include "kernels/coding/ghost_coding.hpp"
 #include "physics/fields.hpp"
 #include "stepping/array_sums.hpp"
+#include "stepping/ghost_rounding.hpp"
 
 namespace millrace::inline stepping {
 
@@ -55,8 +56,8 @@ class Halo {
   // Waits for as much of the last `send`'s halo as `part`. All must be received before the next.
   void receive(const HaloFields<Real>& fields, HaloPart part = HaloPart::all);
 
-  // As in History. Nothing may be in flight.
-  void set_inherited(bool inherited);
+  // Nothing may be in flight.
+  void round_for(GhostNeeds needs);
 
   void exchange(const HaloFields<Real>& fields) {
     send(fields, [](Index, Range) {});

@@ -3,6 +3,7 @@
 
 #include "base/bytes.hpp"
 #include "case/row.hpp"
+#include "stepping/ghost_rounding.hpp"
 #include "stepping/totals.hpp"
 
 namespace millrace::inline stepping {
@@ -48,7 +49,10 @@ struct History {
   // format 6 ends before them.
   double stress = 0;
   double seepage = 0;
+  // 1 if a field began with fluctuations that are tiny beside its usual size, and may yet grow.
+  Index faint_start = 0;
 
+  GhostNeeds ghost_needs() const { return {inherited != 0, faint_start != 0}; }
   // Of the next step, if it has this size.
   double long_share(double size) const { return inherited != 0 ? 0 : accurate.long_share(size); }
   PressureTimes pressure_times(Scheme scheme) const;

@@ -77,7 +77,7 @@ void Integrator<Real>::make_step(std::optional<double> size) {
   const auto change = guard_.change();
   pressure_times_ = history_.pressure_times(block.team.layout.scheme);
   if (!shown_.of(history_.step + 1) && std::exchange(history_.inherited, 0) != 0)
-    stepper_.set_inherited(false);
+    stepper_.round_for(history_.ghost_needs());
   double dt = std::min(size.value_or(history_.next_dt), step_size_.longest());
   for (int halvings = 0; !(one_solve_ ? step_one_solve(dt) : step_rk3(dt)); dt /= 2)
     if (++halvings > kMostHalvings) blow_up();
@@ -285,6 +285,10 @@ void Integrator<Real>::finish_start() {
   std::ranges::fill(now_.means[kV].inside(), 0.0);
   for (double& u : now_.means[kU].inside()) u -= settings.flow.frame_velocity;
   now_.means.seal();
+  if constexpr (std::is_same_v<Real, double>) {
+    history_.faint_start = has_faint_field(settings, block, now_) ? 1 : 0;
+    stepper_.round_for(history_.ghost_needs());
+  }
   stepper_.fill_ghosts(now_, pressures_.p, history_.time, false);
   if (stepper_.mean_equations().ground) stop_in_ground();
   for (int pass = 0; pass < 2; ++pass) {
@@ -348,7 +352,7 @@ void Integrator<Real>::read_state(ByteView scalars, ArraySource& arrays) {
   measured_ = true;
   rows_.clear();
   rows_taken_ = 0;
-  stepper_.set_inherited(history_.inherited != 0);
+  stepper_.round_for(history_.ghost_needs());
   now_.means.set_remainders(saved.remainders);
   if (saved.is_split) {
     const auto read = [&](std::string_view name, const BasicView<Real>& to, MeanProfile& profile) {

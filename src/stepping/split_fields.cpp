@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/dispatch.hpp"
+#include "case/scales.hpp"
 #include "messages/reduction.hpp"
 #include "physics/starts.hpp"
 
@@ -105,5 +106,17 @@ void subtract(const Block& block, const ConstView& whole, const MeanProfile& pro
   subtract_from(block, whole, profile, rest);
 }
 MILLRACE_IN_BOTH_PRECISIONS(subtract);
+
+bool has_faint_field(const Case& settings, const Block& block, const SplitFields<double>& fields) {
+  constexpr double kFaint = 1e-4;
+  for (Index n = 0; n < fields.means.fields(); ++n) {
+    const auto [least, greatest] = extremes_of(block, fields.fluctuations[n]);
+    const double usual = n < kComponents
+                             ? usual_speed(settings)
+                             : scalar_spread(settings, settings.scalars[n - kComponents]);
+    if (least < greatest && greatest - least < kFaint * usual) return true;
+  }
+  return false;
+}
 
 }  // namespace millrace::inline stepping

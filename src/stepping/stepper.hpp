@@ -64,9 +64,9 @@ class Stepper {
   // Those without which the next sweep cannot begin.
   void await_first_ghosts() { await_ghosts(tiling_.tiles[0].needs); }
 
-  void set_inherited(bool inherited) {
+  void round_for(GhostNeeds needs) {
     await_ghosts();
-    halo_.set_inherited(inherited);
+    halo_.round_for(needs);
   }
 
   Measures measure(const SplitFields<Real>& fields, const Pressures<Real>& pressures, double time);

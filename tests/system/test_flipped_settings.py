@@ -21,7 +21,8 @@ output.planes = [{ normal = "x", position = 1.21234, every_time = 0.41234 }]
 
 @pytest.mark.skipif(bool(os.environ.get("MILLRACE_SANITIZE")),
                     reason="most of the memory is then the sanitizer's")
-@pytest.mark.parametrize("value", ["0.00051234", "0.31234", "0.71234", "1.1234", "1.21234", "0.41234"])
+@pytest.mark.parametrize(
+    "value", ["0.00051234", "0.31234", "0.71234", "1.1234", "1.21234", "0.41234"])
 def test_no_copy_of_a_setting_changes_unseen(value, tmp_path):
     (tmp_path / "case.toml").write_text(CASE)
     lines = subprocess.check_output(

@@ -1,6 +1,5 @@
 // Round-off, above all a float's, must not choose the step or the flow.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <cmath>
 #include <numbers>
@@ -142,11 +141,19 @@ TEST_P(EachScheme, TheRoundingOfAMeanDoesNotSetTheStepNearRest) {
   }
 }
 
-TEST(Layouts, KnownIssueConvectionThatGrowsFromNoiseNearTheRoundingParts) {
-  const Case settings = conduction(301, -1, 1e-10);
-  const double gap = distance(simulate(settings, {Scheme::rk3_one_solve, 100}).arrays,
-                              simulate(settings, {Scheme::rk3_one_solve, 100, 2, 2}).arrays);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(gap, 1e-10), "gap");
+TEST_P(EachScheme, LayoutsAgreeOnConvectionThatGrowsFromFaintNoise) {
+  Case settings = conduction(301, -1, 1e-10);
+  settings.grid.nx = 32;
+  settings.flow.viscosity = 5e-4;
+  settings.scalars[0].initial.reset();
+  const Outcome cut = simulate(settings, {GetParam(), 100, 2, 2});
+  EXPECT_GT(cut.rows.back().turbulent_energy, 1e-6);
+  EXPECT_LT(distance(simulate(settings, {GetParam(), 100}).arrays, cut.arrays), 1e-12);
+
+  Plan plan{GetParam(), 50, 2, 2};
+  Outcome half = simulate(settings, plan);
+  plan.saved = &half;
+  EXPECT_EQ(distance(simulate(settings, plan).arrays, cut.arrays), 0);
 }
 
 // Any fluctuation would grow.
