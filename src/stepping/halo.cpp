@@ -3,7 +3,6 @@
 #include <cstring>
 
 #include "base/dispatch.hpp"
-#include "stepping/ghost_rounding.hpp"
 
 namespace millrace::inline stepping {
 namespace {
@@ -88,8 +87,8 @@ Halo<Real>::Halo(const Block& block, Index depth, const Case& settings, RestingS
 }
 
 template <class Real>
-void Halo<Real>::set_inherited(bool inherited) {
-  roundings_ = ghost_roundings<Real>(settings_, block_.team.layout, kinds_, inherited);
+void Halo<Real>::round_for(GhostNeeds needs) {
+  roundings_ = ghost_roundings<Real>(settings_, block_.team.layout, kinds_, needs);
   for (Neighbour& neighbour : neighbours_)
     for (Stream* stream : {&neighbour.out, &neighbour.in})
       stream->plan = GhostPlan(stream->boxes, stream->side, roundings_, kVectorValues<Real>);
@@ -160,7 +159,7 @@ void Halo<Real>::send_messages(Index chunk, int thread) {
     if (neighbour.held.empty())
       block_.team.mesh.send(neighbour.rank, neighbour.out.tag, std::move(message));
     else
-      neighbour.held[chunk] = std::move(message);
+      neighbour.held[chunk].push(std::move(message));
   }
 }
 
@@ -170,9 +169,8 @@ void Halo<Real>::send_held() {
   for (const Neighbour& neighbour : neighbours_)
     if (neighbour.part == HaloPart::across_x && neighbour.planes_awaited > 0) return;
   for (Neighbour& neighbour : neighbours_)
-    for (Message& message : neighbour.held)
-      if (message.allocated())
-        block_.team.mesh.send(neighbour.rank, neighbour.out.tag, std::move(message));
+    for (CheckedQueue& held : neighbour.held)
+      if (!held.empty()) block_.team.mesh.send(neighbour.rank, neighbour.out.tag, held.pop());
 }
 
 // A sender cuts its planes into chunks to suit its threads, and sends them in any order.

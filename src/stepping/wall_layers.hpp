@@ -2,6 +2,7 @@
 // beside a cut are right only after the call that follows their arrival.
 #pragma once
 
+#include "base/constant.hpp"
 #include "physics/fields.hpp"
 #include "physics/walls.hpp"
 #include "stepping/array_sums.hpp"
@@ -31,6 +32,7 @@ class WallLayers {
   const Block& block_;
   RestingSums<Real>& sums_;
   const Walls walls_;
+  const TableEntry checked_ = entry_for(walls_);
   const Index fields_;
   WallConditions conditions_;
 };
