@@ -1,4 +1,6 @@
 // When jobs are copied outside the cluster, and how they go on from those copies.
+#include <gtest/gtest-spi.h>
+
 #include "leader/target_model.hpp"
 #include "leader/weak_saves.hpp"
 
@@ -343,6 +345,35 @@ TEST_F(KeptCopies, ACopyOfTheClusterBeginsAPlaceOfItsOwn) {
   world_.ask("resume", job_);
   world_.run_for(200);
   for (const auto& [name, datasets] : before) EXPECT_TRUE(target_.generations.contains(name));
+}
+
+TEST_F(KeptCopies, KnownIssueACopyThatCannotKnowItReplacesItsOriginalsGenerations) {
+  start();
+  await_copy_of(200);
+  const std::string shared = target_.generations.rbegin()->first;
+  world_.records = leader::Records::maybe_old;  // as from a snapshot of the volume
+  world_.replace_leader(1);
+  world_.run_for(200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(target_.generations.contains(shared)), "shared");
+}
+
+TEST_F(KeptCopies, KnownIssueRecordsThatAnEarlierReleaseJoinedAreNotComputedAgain) {
+  start_saving_often(1000);
+  await_copy_of(2);
+  target_.denies_until = kForEver;
+  world_.run_until(job_, "finished", 1000);
+  world_.run_for(10);
+  for (const DatasetId& id : world_.store.kept) {
+    Bytes& file = world_.store.state.files.at(leader::dataset_key(id));
+    auto dataset = leader::unpack<leader::DatasetRecord>(file);
+    if (term_that_joins(id)) dataset.follows.reset();
+    file = leader::pack(dataset);
+  }
+  world_.replace_leader(0);
+  replace_all_disks();
+  target_.denies_until = 0;
+  world_.run_for(1500);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(warnings(), "[]"), "joined with others");
 }
 
 TEST_F(KeptCopies, RecordsThatMayBeOldHaveEachPlaceLookedAt) {
