@@ -6,6 +6,9 @@
 | One paced scrubber could take over a day | True: each large dataset took two minutes. The pace now fits all datasets into half a round. `KeptCopies.ReadingAllDatasetsBackIsPacedToFitInARound` |
 | After a change of target, the old place is read with the new keys | It was not read at all. [It now is](../bugs/changed-target-hides-the-copy-that-status-shows.md), with its own |
 | 403, `InvalidObjectState`, EACCES or ESTALE on one file | True. [Each now makes that file unreadable](../bugs/s3-object-that-cannot-be-read-stops-unpack.md) |
+| Output that was lost before it was copied has a sound place called damaged | True in the leader's model. A copy now reports what has no files there. `KeptCopies.OutputThatWasLostBeforeItWasCopiedIsNotSoughtThere` |
+| After a restore, a place with only later generations is just called damaged | The warning now says that `unpack` finds those |
+| With few workers up, a fetch waits ten minutes | Meant, so that they are not filled with what the others will bring back. The manual had left it out |
 
 ## Not fixed
 

@@ -213,6 +213,7 @@ TEST_F(KeptCopies, WithBothDamagedTheJobWaitsUntilTheTargetIsMended) {
   EXPECT_EQ(status()["state"], "paused");
   EXPECT_TRUE(status()["kept"].is_null());
   EXPECT_THAT(warnings(), HasSubstr("is damaged"));
+  EXPECT_THAT(warnings(), HasSubstr("`millrace unpack`"));
   target_.damaged.clear();
   world_.ask("keep", "", {{"place", KeptPlace{"/kept"}}});
   await_a_new_save(100);
@@ -240,6 +241,18 @@ TEST_F(KeptCopies, TheLastGenerationWithAllTheOutputStaysUntilThatIsBack) {
   expect_whole();
   EXPECT_EQ(generations().size(), 2);
   EXPECT_TRUE(status()["kept_trouble"].is_null());
+}
+
+TEST_F(KeptCopies, OutputThatWasLostBeforeItWasCopiedIsNotSoughtThere) {
+  start(with_output(1000, 6));
+  world_.run_until([&] { return saved() >= 100; }, 50);
+  lose_copies(DatasetKind::save, Step(70));
+  world_.watchers.emplace_back([&](bool) {
+    for (const auto& errand : world_.leader().errands())
+      if (const auto* const fetch = std::get_if<FetchErrand>(&errand->task))
+        require(fetch->source.step != Step(70), "it is fetched");
+  });
+  await_copy_of(700);
 }
 
 TEST_F(KeptCopies, JoinedRecordsReplaceTheirPartsOnlyOnceTheTargetHasThem) {

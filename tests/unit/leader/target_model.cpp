@@ -43,6 +43,7 @@ void Target::copy(const Errand& errand, const CopyErrand& task) {
           "a generation is written before its number is durable");
   const std::string folder = errand.place.address + "/", index = std::to_string(task.record.begun);
   std::vector<Manifest> written;
+  std::vector<DatasetId> absent;
   for (const CopyErrand::Item& item : task.items) {
     const Manifest* const manifest = world_.store.manifest(item.dataset);
     require(manifest != nullptr, "{} was deleted while it was being copied", item.dataset.text());
@@ -52,6 +53,8 @@ void Target::copy(const Errand& errand, const CopyErrand& task) {
       written.push_back(*manifest);
     else if (!item.is_unreadable)
       return report(errand.id, {{"error", "too few copies"}});
+    else
+      absent.push_back(item.dataset);
   }
   const bool lacks_output = written.size() < task.items.size();
   unlisted_.clear();
@@ -61,7 +64,7 @@ void Target::copy(const Errand& errand, const CopyErrand& task) {
   }
   require(generations.emplace(folder + index, std::move(written)).second, "an index is replaced");
   ++copies;
-  report(errand.id, {{"index", index}, {"lacks_output", lacks_output}},
+  report(errand.id, {{"index", index}, {"lacks_output", lacks_output}, {"absent", absent}},
          [=, this](const Reply& reply) {
            if (reply.status != 200) return;
            scrubs += reply.body.at("scrubs") == true ? 1 : 0;

@@ -285,7 +285,13 @@ class GenerationWriter {
       std::erase_if(there, [&](auto& file) { return !has_file(after, file.first, file.second); });
       mended = lack_of(there, before_).value_or(mended);
     }
+    std::vector<DatasetId> absent;
+    for (const auto& [manifest, is_snapshot] : index_.datasets)
+      if (!manifest.shards.empty() &&
+          shards_not_in(after, manifest).size() == manifest.shards.size())
+        absent.push_back(manifest.id);
     return {{"index", name_.text()},
+            {"absent", absent},
             {"lacks_output", lack_of(files_of(index_), after) || !index_.lost.empty()},
             {"unread", unread_},
             {"damaged", damaged_},

@@ -384,6 +384,8 @@ Json take_copy_report(Cluster& cluster, Job& job, const Json& report) {
   }
   commit(cluster, job, copy, report);
   forget_mended(job.keeping, copy);
+  for (const DatasetId& id : report.value("absent", std::vector<DatasetId>()))
+    job.keeping.unsound.emplace(record.place, id);
   std::vector<DatasetId> to_read = settle_unread(cluster, job, copy.task(), report);
   std::vector<std::string> staying;
   for (const Generation& each : record.generations) {

@@ -11,11 +11,11 @@
 //   keep_failed     For its upload, as slab_failed.
 //   keep_report     Ends an errand. A failure has `error`, with `is_damage` if the kept copy lacks
 //                   sound files, or `is_taken` if another cluster writes the job's folder. A
-//                   committed generation has `index`, `lacks_output`, `damaged`, which says why any
-//                   earlier index is useless, `unread`, likewise of one that could not be checked,
-//                   and `mended`, of a file that it wrote again. The answer has the indexes that
-//                   are `staying`, the datasets `to_read` back, and whether that `scrubs` the whole
-//                   place.
+//                   committed generation has `index`, `lacks_output`, the datasets that are
+//                   `absent`, `damaged`, which says why any earlier index is useless, `unread`,
+//                   likewise of one that could not be checked, and `mended`, of a file that it
+//                   wrote again. The answer has the indexes that are `staying`, the datasets
+//                   `to_read` back, and whether that `scrubs` the whole place.
 //
 // Those from keep_open on name their errand as the target, and are refused once it is given up.
 #pragma once

@@ -195,7 +195,8 @@ void take_fetch_report(Cluster& cluster, const DatasetId& id, const Json& report
   Keeping& keeping = job.keeping;
   if (report.value("is_damage", false)) {
     keeping.fetches = {};
-    note_damage(cluster, job, place, id, error);
+    note_damage(cluster, job, place, id,
+                error + "; `millrace unpack` finds any other generation there, even a later one");
   } else if (!error.empty()) {
     ++keeping.failed_fetches[{place, id}];
     note_failure(cluster, job, keeping.fetches, error);
