@@ -1,4 +1,6 @@
 // When jobs are copied outside the cluster, and how they go on from those copies.
+#include <gtest/gtest-spi.h>
+
 #include "leader/target_model.hpp"
 #include "leader/weak_saves.hpp"
 
@@ -211,6 +213,7 @@ TEST_F(KeptCopies, WithBothDamagedTheJobWaitsUntilTheTargetIsMended) {
   EXPECT_EQ(status()["state"], "paused");
   EXPECT_TRUE(status()["kept"].is_null());
   EXPECT_THAT(warnings(), HasSubstr("is damaged"));
+  EXPECT_THAT(warnings(), HasSubstr("`millrace unpack`"));
   target_.damaged.clear();
   world_.ask("keep", "", {{"place", KeptPlace{"/kept"}}});
   await_a_new_save(100);
@@ -238,6 +241,18 @@ TEST_F(KeptCopies, TheLastGenerationWithAllTheOutputStaysUntilThatIsBack) {
   expect_whole();
   EXPECT_EQ(generations().size(), 2);
   EXPECT_TRUE(status()["kept_trouble"].is_null());
+}
+
+TEST_F(KeptCopies, OutputThatWasLostBeforeItWasCopiedIsNotSoughtThere) {
+  start(with_output(1000, 6));
+  world_.run_until([&] { return saved() >= 100; }, 50);
+  lose_copies(DatasetKind::save, Step(70));
+  world_.watchers.emplace_back([&](bool) {
+    for (const auto& errand : world_.leader().errands())
+      if (const auto* const fetch = std::get_if<FetchErrand>(&errand->task))
+        require(fetch->source.step != Step(70), "it is fetched");
+  });
+  await_copy_of(700);
 }
 
 TEST_F(KeptCopies, JoinedRecordsReplaceTheirPartsOnlyOnceTheTargetHasThem) {
@@ -343,6 +358,35 @@ TEST_F(KeptCopies, ACopyOfTheClusterBeginsAPlaceOfItsOwn) {
   world_.ask("resume", job_);
   world_.run_for(200);
   for (const auto& [name, datasets] : before) EXPECT_TRUE(target_.generations.contains(name));
+}
+
+TEST_F(KeptCopies, KnownIssueACopyThatCannotKnowItReplacesItsOriginalsGenerations) {
+  start();
+  await_copy_of(200);
+  const std::string shared = target_.generations.rbegin()->first;
+  world_.records = leader::Records::maybe_old;  // as from a snapshot of the volume
+  world_.replace_leader(1);
+  world_.run_for(200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(target_.generations.contains(shared)), "shared");
+}
+
+TEST_F(KeptCopies, KnownIssueRecordsThatAnEarlierReleaseJoinedAreNotComputedAgain) {
+  start_saving_often(1000);
+  await_copy_of(2);
+  target_.denies_until = kForEver;
+  world_.run_until(job_, "finished", 1000);
+  world_.run_for(10);
+  for (const DatasetId& id : world_.store.kept) {
+    Bytes& file = world_.store.state.files.at(leader::dataset_key(id));
+    auto dataset = leader::unpack<leader::DatasetRecord>(file);
+    if (term_that_joins(id)) dataset.follows.reset();
+    file = leader::pack(dataset);
+  }
+  world_.replace_leader(0);
+  replace_all_disks();
+  target_.denies_until = 0;
+  world_.run_for(1500);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(warnings(), "[]"), "joined with others");
 }
 
 TEST_F(KeptCopies, RecordsThatMayBeOldHaveEachPlaceLookedAt) {
