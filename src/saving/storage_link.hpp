@@ -41,9 +41,10 @@ struct StorageRequest {
   NodeName addressee;  // any other keeper refuses it
 
   // For `store`.
-  bool is_committed = false;  // its name is durable already, so a read-only disk can vouch for it
-  bool only_checks = false;   // the reply is `failed` in place of `ready`
-  bool is_known_bad = false;  // it has just been found bad, so the keeper does not check it
+  bool is_committed = false;    // its name is durable already, so a read-only disk can vouch for it
+  bool only_checks = false;     // the reply is `failed` in place of `ready`
+  bool is_known_bad = false;    // it has just been found bad, so the keeper does not check it
+  bool can_call_again = false;  // so the reply may be `busy`
 
   std::optional<Delivery> delivery;
   std::optional<KeyRing> ring;

@@ -85,6 +85,18 @@ TEST_F(WeakSaves, TheWorkersOfTheOnlyWayToALostSaveAreNamedAndCannotBeRemoved) {
   EXPECT_EQ(world_.ask("remove", "w0001").status, 400);
 }
 
+TEST(NewWorkers, ThatKeepArrivingDoNotKeepWeakDataWeak) {
+  World world(2, 1);
+  const JobId job = world.submit(small_case(1, 10));
+  world.run_until(job, "finished", 30);
+  world.run_for(30);
+  for (Index turn = 0; turn < 6; ++turn) {
+    world.machines.add();
+    world.run_for(4);
+  }
+  EXPECT_EQ(world.status(job)["protection"]["workers"], 3);
+}
+
 TEST(CalledOffRepairs, TheirTargetsAreRememberedAsHolders) {
   World world(14, 1);
   const JobId job = world.submit(small_case(1, 10));

@@ -1,5 +1,6 @@
 // Lost saves and output are computed again, bit for bit, while the record of their job stays as it
 // is.
+#include "leader/failing_repairs.hpp"
 #include "leader/weak_saves.hpp"
 
 namespace millrace::model {
@@ -391,6 +392,67 @@ TEST_P(WeakSavesEitherWay, APausedJobSaysThatItsRebuildLacksRoomAndMakesItOnceTh
   world_.run_for(400);
   EXPECT_EQ(status()["reason"], "paused on request");
   EXPECT_EQ(protection(), 3);
+}
+
+TEST_F(WeakSaves, ARebuildThatWaitsForWorkersFollowsAResizeOfItsJob) {
+  Case settings = small_case(3, kEndless);
+  settings.resources.min_workers = 3;
+  start(settings);
+  stop_others(3);
+  world_.run_for(30);
+  for (const Index number : {0, 1, 2}) world_.crash(world_.machine(number));
+  start_others(3);
+  world_.run_for(5);
+  world_.ask("drain", "w0005");
+  world_.run_for(60);
+  ASSERT_TRUE(has_rebuild());
+  ASSERT_EQ(rebuild_attempts(), 0);
+  ASSERT_EQ(world_.ask("resize", job_, {{"workers", 2}, {"min_workers", 2}}).status, 200);
+  await_a_new_save(150);
+}
+
+TEST_P(WeakSavesEitherWay, AJobThatStartsBetweenALossAndItsRebuildMakesWayForThat) {
+  save_alone();
+  if (GetParam()) pause();
+  for (auto& [name, machine] : world_.machines.all) world_.crash(machine);
+  world_.machines.wipe(world_.machine(0));
+  start_others(0);
+  world_.run_for(2);
+  Case settings = small_case(6, kEndless);
+  settings.resources.min_workers = 6;
+  const JobId later = world_.submit(settings, "bo");
+  world_.run_until(later, "running", 10);
+  world_.replace_leader(1);
+  await_rebuild();
+  world_.run_until([&] { return protection() == 3; }, 100);
+  if (GetParam())
+    world_.run_until(later, "running", 30);
+  else
+    await_a_new_save(60);
+}
+
+TEST_F(WeakSaves, AJobThatIsExtendedWhileItsLastSaveIsLostGoesOnOnceThatIsBack) {
+  finish_alone(small_case(1, 100));
+  swap_own_build_for_a_new_one();
+  ASSERT_EQ(status()["state"], "paused");
+  ASSERT_EQ(world_.ask("extend", job_, {{"steps", 120}}).status, 200);
+  world_.machines.start(world_.machine(0));
+  world_.run_until([&] { return saved() == 120; }, 60);
+}
+
+TEST_F(WeakSaves, ARebuildThatOnlyWaitsItsTurnAdvisesNoBranch) {
+  save_alone();
+  pause();
+  fail_repairs(world_, progress_of(world_.store, job_)->save);
+  start_others();
+  world_.run_for(5);
+  Case settings = small_case(6, kEndless);
+  settings.resources.min_workers = 5;
+  world_.run_until(world_.submit(settings, "bo"), "running", 30);
+  lose_own_disk();
+  world_.run_for(60);
+  EXPECT_THAT(warnings(), HasSubstr("which has no workers now"));
+  EXPECT_THAT(warnings(), testing::Not(HasSubstr("to branch")));
 }
 
 TEST_F(WeakSaves, ARebuildOutlastsLossesAndARestartOfAllWorkers) {

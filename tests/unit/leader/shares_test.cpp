@@ -44,6 +44,19 @@ TEST(Shares, AJobThatOutgrowsItsSharePausesAloneAndGoesOnOnceThereIsRoom) {
   world.run_until(recording, "finished", 200);
 }
 
+TEST(Shares, AJobThatHasJustCrashedSavesItsShownStepsBeforeItWaitsForTheCoordinatorsDisks) {
+  World world(4, 1);
+  const JobId job = world.submit(small_case(2, 100'000, 1000));
+  world.run_for(10);
+  world.crash(world.machine(0));
+  world.leader().set_room_for_records("c1", 0);
+  world.run_for(60);
+  const Json status = world.status(job);
+  EXPECT_THAT(status.value("reason", ""), HasSubstr("the disk of c1"));
+  EXPECT_EQ(status["state"], "paused");
+  EXPECT_EQ(status["saved_step"], status["step"]);
+}
+
 TEST(Shares, ADiskThatAnotherProgramFillsPausesNoJobBesideEmptyOnes) {
   for (const Index free : {0, 4 << 20}) {
     World world(8, 1);

@@ -1,6 +1,5 @@
 // Who goes next, and who makes way, among jobs that never end by themselves.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "leader/running_job.hpp"
 #include "saving/copy_file.hpp"
@@ -246,19 +245,62 @@ TEST(Standing, AJobDoesNotGrowPastTheHeadWhileAnIdleWorkerIsDown) {
   }
 }
 
-// Expected to fail. The head could not use the worker then, and it is not taken back.
-TEST(Standing, KnownIssueAJobThatGrewMakesWayOnceTheHeadAsksForFewer) {
+TEST(Standing, AJobThatGrewMakesWayOnceTheHeadAsksForFewer) {
   Queue world(4);
   const JobId grown = world.running(exactly(2), "bo");
   const JobId head = world.queued(exactly(4));
   world.ask("resize", grown, {{"workers", 3}, {"min_workers", 2}});
   world.run_until([&] { return world.status(grown)["workers"] == 3; }, 30);
   world.ask("resize", head, {{"workers", 2}, {"min_workers", 2}});
-  world.run_for(60);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(world.seen[head].state, "running"), "queued");
-
-  world.ask("resize", grown, {{"workers", 2}, {"min_workers", 2}});
   world.run_until(head, "running", 30);
+  world.run_for(30);
+  EXPECT_EQ(world.status(grown)["workers"], 2);
+  world.ask("cancel", head);
+  world.run_until([&] { return world.status(grown)["workers"] == 3; }, 60);
+}
+
+TEST(Standing, AJobThatIsResumedWhileItCatchesUpForAPauseTakesItsTurn) {
+  Queue world(4);
+  const JobId first = world.running(exactly(2));
+  Case settings = exactly(2);
+  settings.checkpoint.every_steps = 1000;
+  const JobId jumper = world.submit(settings);
+  world.run_for(30);
+  const JobId head = world.queued(exactly(4), "bo");
+  world.ask("pause", jumper, {{"at_once", true}});
+  world.run_for(5);
+  world.ask("pause", jumper);
+  world.run_until([&] { return world.status(jumper)["workers"] == 2; }, 10);
+  world.replace_leader(1);
+  world.ask("resume", jumper);
+  world.run_for(90);
+  ASSERT_EQ(world.seen[jumper].state, "running");
+  world.ask("cancel", first);
+  world.run_until(head, "running", 15);
+}
+
+TEST(Standing, APauseOfAJobThatHasLongBeenHaltedWaitsBrieflyForWorkersToSaveItsSteps) {
+  Queue world(2);
+  Case settings = exactly(2);
+  settings.checkpoint.every_steps = 1000;
+  const JobId job = world.submit(settings);
+  world.run_for(10);
+  world.ask("pause", job, {{"at_once", true}});
+  const JobId other = world.running(exactly(2), "bo");
+  world.run_for(60);
+  world.ask("pause", job);
+  world.run_for(2);
+  world.ask("cancel", other);
+  world.run_until([&] { return world.seen[job].saved_step == world.seen[job].step; }, 60);
+}
+
+TEST(Standing, APinnedJobCannotBeGivenAMinimumThatWouldHaveNoEffect) {
+  Queue world(4);
+  Case settings = exactly(4);
+  settings.resources.layout = {2, 2};
+  const JobId job = world.running(settings);
+  EXPECT_EQ(world.ask("resize", job, {{"workers", 4}, {"min_workers", 3}}).status, 400);
+  EXPECT_EQ(world.ask("resize", job, {{"workers", 4}, {"min_workers", 4}}).status, 200);
 }
 
 TEST(Standing, AJobDoesNotGrowOntoTheWorkersOfOneThatLostAMachine) {

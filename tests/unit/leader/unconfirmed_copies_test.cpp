@@ -1,6 +1,4 @@
 // Copies that do not count, but that may well be on their disks. Their holders are not forgotten.
-#include <gtest/gtest-spi.h>
-
 #include "leader/failing_repairs.hpp"
 #include "leader/output_oracle.hpp"
 #include "leader/weak_saves.hpp"
@@ -60,9 +58,7 @@ TEST(UnconfirmedCopies, RecordsStayUntilTheirJoinIsAsSafeAsAbsentWorkersMakeThem
   world.run_until([&] { return !world.store.kept.contains(part); }, 200);
 }
 
-// Expected to fail. A copy that cannot be checked is presumed to exist until its worker is lost,
-// and a new leader begins that wait again.
-TEST(UnconfirmedCopies, KnownIssueALossIsShownInTimeThoughTheLeaderChanges) {
+TEST(UnconfirmedCopies, ALossIsShownInTimeThoughTheLeaderChanges) {
   World world(4, 1);
   const JobId job = world.submit(small_case(2, 20));
   world.run_until(job, "finished", 30);
@@ -78,8 +74,7 @@ TEST(UnconfirmedCopies, KnownIssueALossIsShownInTimeThoughTheLeaderChanges) {
   world.run_for(10);
   world.replace_leader(1);
   world.run_for(14.5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(protection(), -1), "Which is: 0");
-  world.run_until([&] { return protection() == -1; }, 10);
+  EXPECT_EQ(protection(), -1);
 }
 
 class FallbackDeletedForRoom : public WeakSaves {

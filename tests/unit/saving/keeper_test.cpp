@@ -348,6 +348,32 @@ TEST(Keeper, NoDamageToItsDiskIdKeepsItFromStarting) {
   }
 }
 
+TEST(Keeper, AShardCanBeWrittenAgainOverWhatAnEarlierTryLeft) {
+  StorageCluster cluster(2);
+  cluster.write(kSave, Rank(0), kBlock);
+  EXPECT_EQ(cluster.protect(kSave, cluster.write(kSave, Rank(0), kBlock)).error, "");
+}
+
+TEST(Keeper, ARepairThatFailsLeavesTheShardThatARebuildIsWriting) {
+  StorageCluster cluster(1);
+  const ShardRecord record = cluster.write(kSave, Rank(0), kBlock);
+  const Path path = unsynced_path(cluster.folder("node00"), Copy::whole(kSave, record));
+  flip_byte(path, kCopyHeaderBytes);
+  EXPECT_NE(cluster.protect(kSave, record, record.placement).error, "");
+  flip_byte(path, kCopyHeaderBytes);
+  EXPECT_EQ(cluster.protect(kSave, record).error, "");
+}
+
+TEST(Keeper, AnEarlierTryNeverPublishesTheFileOfALaterOne) {
+  StorageCluster cluster(1);
+  const Path folder = cluster.folder("node00");
+  const Copy copy = Copy::whole(kSave, cluster.write(kSave, Rank(0), kBlock));
+  CopyReader earlier(unsynced_path(folder, copy), copy);
+  const File later = create_shard_file(folder, copy);
+  EXPECT_ANY_THROW(publish(earlier.file(), folder, copy));
+  EXPECT_TRUE(may_exist(later.path()));
+}
+
 TEST(Keeper, AShardWithNoArraysIsSaved) {
   StorageCluster cluster(5);
   ShardRecord record = write_shard(cluster.folder("node00"), {kSave, Rank(0)}, {});
