@@ -1,6 +1,7 @@
 #include "saving/copy_file.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -44,6 +45,11 @@ bool has_room(const Path& folder, Index bytes) {
 // False only if the disk is full: a file system that cannot reserve room works without.
 bool reserve(const File& file, Index bytes) {
   return ::fallocate(file.descriptor(), 0, 0, bytes) == 0 || (errno != ENOSPC && errno != EDQUOT);
+}
+
+bool has_lost_its_name(const File& file) {
+  struct stat status {};
+  return ::fstat(file.descriptor(), &status) == 0 && status.st_nlink == 0;
 }
 
 }  // namespace
@@ -125,6 +131,7 @@ bool can_write(const Path& folder, Index bytes, std::string_view name) {
 
 File create_shard_file(const Path& folder, const Copy& copy) {
   const Path path = unsynced_path(folder, copy);
+  ::unlink(path.c_str());  // each try of a rebuild has the same name for it
   if (copy.is_bulk() && copy.shard.dataset.kind == DatasetKind::save) {
     std::filesystem::create_directory(path.parent_path());
     if (::rename(spare_path(folder).c_str(), path.c_str()) == 0) {
@@ -164,9 +171,10 @@ void publish(File& file, const Path& folder, const Copy& copy) {
   try {
     file.sync();
   } catch (...) {
-    ::unlink(file.path().c_str());
+    if (!has_lost_its_name(file)) ::unlink(file.path().c_str());
     throw;
   }
+  if (has_lost_its_name(file)) fail("{} was removed or replaced meanwhile", copy.name());
   const Path path = final_path(folder, copy);
   std::filesystem::create_directory(path.parent_path());
   std::filesystem::rename(file.path(), path);

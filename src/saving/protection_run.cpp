@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <numeric>
+#include <random>
 #include <thread>
 
 #include "base/error.hpp"
@@ -22,6 +23,11 @@ namespace {
 constexpr double kLongestYieldSeconds = 1.5 * kStoragePatience.count();
 constexpr Seconds kYieldSlice{0.05};
 constexpr double kQuickCallSeconds = 0.25;
+// Between calls on a holder that is busy, on average.
+constexpr Seconds kFirstBackOff{0.02};
+constexpr Seconds kLongestBackOff{0.5};
+// A crowded keeper hangs up on a caller that is slow to speak.
+constexpr Index kMostHangUps = 2;
 // Between signs of progress. One batch of chunks may have to wait for every copy in turn.
 constexpr double kDiskPatienceSeconds = 1.5 * kStoragePatience.count();
 constexpr double kFetchPatienceSeconds = 15 * kStoragePatience.count();
@@ -32,6 +38,8 @@ struct Party {
   Copy copy;
   std::optional<BlockingLink> link;  // while it wants chunks, or has yet to say that they are safe
   bool is_sound = false;
+  bool is_busy = false;  // it is to be called again
+  Index hang_ups = 0;
   Index chunks = 0;                     // in the format that it has or takes, once it has answered
   std::optional<std::uint64_t> digest;  // of the copy that it had, if that passed its own check
   double waited = 0;
@@ -48,6 +56,21 @@ struct Party {
       link.reset();
     }
     waited += monotonic_seconds() - start;
+  }
+
+  // Likewise, for what comes before its verdict. Only silence is final at once.
+  template <class Action>
+  void attempt_call(const Action& action) {
+    attempt([&, start = monotonic_seconds()] {
+      try {
+        action();
+      } catch (const LinkError&) {
+        if (monotonic_seconds() - start > kStoragePatience.count() / 2 || ++hang_ups > kMostHangUps)
+          throw;
+        link.reset();
+        is_busy = true;
+      }
+    });
   }
 };
 
@@ -189,7 +212,11 @@ class ProtectionRun {
     } catch (const BadCopy& error) {
       if (may_exist(final_path(home_.folder, whole_)) || is_expected(home_.name, whole_))
         add_damage(home_.name, error.what());
-      if (!salvage_own_copy()) rebuild_own_copy();
+      if (salvage_own_copy()) return;
+      rebuild_own_copy();
+      // Only now, since the solver of a rebuild may be writing that file while the shard is lost.
+      std::error_code ignored;  // it goes with its dataset
+      std::filesystem::remove(unsynced_path(home_.folder, whole_), ignored);
     }
   }
 
@@ -218,8 +245,6 @@ class ProtectionRun {
       publish(shard.file(), home_.folder, whole_);
       return true;
     } catch (const BadCopy&) {
-      std::error_code ignored;  // it goes with its dataset
-      std::filesystem::remove(unsynced, ignored);
       return false;
     }
   }
@@ -274,21 +299,48 @@ class ProtectionRun {
     });
   }
 
-  // A holder that wants chunks hangs up if the others take long to check theirs.
   void offer() {
-    move_on(kNoDeadline);
-    const double start = monotonic_seconds();
-    std::vector<Party*> parties = holders_that([](const Party&) { return true; });
-    ask(parties, false);
-    if (monotonic_seconds() - start < kStoragePatience.count()) return;
-    std::erase_if(parties, [](const Party* holder) { return !holder->link; });
-    for (Party* const holder : parties) holder->link.reset();
-    ask(parties, true);
+    ask(holders_that([](const Party&) { return true; }), false);
   }
 
-  void ask(std::span<Party* const> parties, bool is_known_bad) {
+  // Owners that kept their places with some holders while they waited for others could deadlock. So
+  // it gives them all up, waits for one that is busy, and calls the rest again.
+  void ask(std::vector<Party*> parties, bool is_known_bad) {
+    const double start = monotonic_seconds();
+    call_each(parties, is_known_bad);
+    // A holder that wants chunks hangs up if the others take long to check theirs.
+    bool is_stale = monotonic_seconds() - start >= kStoragePatience.count();
+    Seconds back_off = kFirstBackOff;
+    while (std::exchange(is_stale, false) || std::ranges::any_of(parties, &Party::is_busy)) {
+      std::erase_if(parties, [](const Party* holder) { return !holder->link && !holder->is_busy; });
+      for (Party* const holder : parties) holder->link.reset();
+      // Owners that share their holders then wait for the same one.
+      std::ranges::sort(parties, {}, &Party::node);
+      std::vector<Party*> rest = parties;
+      if (const auto busy = std::ranges::find_if(rest, &Party::is_busy); busy != rest.end()) {
+        while ((*busy)->is_busy) {
+          wait_about(std::exchange(back_off, std::min(2 * back_off, kLongestBackOff)));
+          call_each({&*busy, 1}, is_known_bad);
+        }
+        rest.erase(busy);
+      }
+      call_each(rest, is_known_bad);
+    }
+  }
+
+  void wait_about(Seconds time) {
+    thread_local std::minstd_rand lots(std::random_device{}());
+    time *= std::uniform_real_distribution(0.5, 1.5)(lots);
+    std::this_thread::sleep_for(time);
+    paused_ += time.count();
+  }
+
+  // One that has answered before is known to lack a sound copy.
+  void call_each(std::span<Party* const> parties, bool is_known_bad) {
+    move_on(kNoDeadline);
     const auto call = [&](Party& holder) {
-      holder.attempt([&] {
+      holder.is_busy = false;
+      holder.attempt_call([&] {
         holder.link.emplace(
             connect_to_keeper(holder.node, task_.directory, home_.key, kStoragePatience, stop_));
         lower_link_priority(*holder.link);
@@ -297,7 +349,8 @@ class ProtectionRun {
                                           .addressee = holder.node,
                                           .is_committed = is_expected(holder.node, holder.copy),
                                           .only_checks = task_.only_checks,
-                                          .is_known_bad = is_known_bad});
+                                          .is_known_bad = is_known_bad || holder.chunks > 0,
+                                          .can_call_again = true});
       });
     };
     // On a large network, a link that has lain idle can take seconds to wake, so calls go side by
@@ -314,7 +367,7 @@ class ProtectionRun {
     }
     callers.clear();
     for (Party* const holder : parties)
-      if (holder->link) holder->attempt([&] { await_verdict(*holder); });
+      if (holder->link) holder->attempt_call([&] { await_verdict(*holder); });
   }
 
   void await_verdict(Party& holder) {
@@ -326,13 +379,15 @@ class ProtectionRun {
       const StorageReply reply = await_reply(*holder.link);
       take_damage(reply);
       holder.is_sound = reply.outcome == StorageOutcome::done;
+      holder.is_busy = reply.outcome == StorageOutcome::busy;
+      holder.hang_ups = 0;
       holder.chunks = holder.copy.with_list(reply.lists_sums).chunks();
       holder.digest = reply.digest;
     } catch (const StorageRefusal& refusal) {
       take_damage(refusal.reply);
       throw;
     }
-    if (holder.is_sound) holder.link.reset();
+    if (holder.is_sound || holder.is_busy) holder.link.reset();
   }
 
   Read reading(const CopyReader& shard) {
@@ -411,7 +466,6 @@ class ProtectionRun {
   void replace_wrong_fragments(const CopyReader& shard) {
     move_on();
     const std::vector<Party*> wrong = find_wrong_fragments(reading(shard));
-    move_on(kNoDeadline);
     ask(wrong, true);
     move_on();
     stream(shard, monotonic_seconds());

@@ -3,13 +3,14 @@
 //
 //   read      reply `ready`, then the chunks of the runs.
 //   store     reply `done` if a sound copy is there. Else `ready`; the caller sends every chunk;
-//             then `done` once they are durable.
+//             then `done` once they are durable. Or `busy`, which ends the link, if the keeper is
+//             taking as many copies as it can.
 //   protect   reply `done` once the task has succeeded.
 //   deliver   reply at once: `ready` while it is under way, and then `done` with a digest.
 //   rekey     reply `done` once node.key has that ring, or a later one. It names no copy.
 //
 // Any reply may be `failed` instead. Any number of `working` replies may come first, to show life.
-// `ready` and `failed` both tell of any damage that the keeper has found.
+// `ready`, `busy` and `failed` tell of any damage that the keeper has found.
 // A client's link is encrypted, and carries only the requests that its right allows (rights.hpp).
 #pragma once
 
@@ -50,7 +51,7 @@ struct StorageRequest {
   std::optional<KeyRing> ring;
 };
 
-enum class StorageOutcome { working, ready, done, failed };
+enum class StorageOutcome { working, ready, busy, done, failed };
 
 struct StorageReply {
   StorageOutcome outcome = StorageOutcome::failed;

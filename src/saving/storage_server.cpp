@@ -15,8 +15,11 @@
 namespace millrace::inline saving::storage {
 namespace {
 
-// Further callers wait in the listener's queue.
-constexpr std::size_t kMostSessions = 96;
+// Further callers wait in the listener's queue. A sender of copies keeps its session while it waits
+// for other keepers, so those never get them all, and the queue always moves.
+constexpr std::size_t kMostSessions = Intake::kPlaces + 32;
+// A new caller does not count as idle for so long, since its machine may be busy.
+constexpr double kGreetingSeconds = 1.5;
 
 // A sender feeds all its holders in turn, so it can be kept from us by several silent ones.
 constexpr Seconds kSessionPatience = 3 * kStoragePatience;
@@ -28,13 +31,14 @@ constexpr double kBusy = std::numeric_limits<double>::infinity();
 class Conversation {
  public:
   Conversation(BlockingLink link, const NodeName& name, Store& store,
-               const StorageServer::Protect& protect, Courier& courier,
+               const StorageServer::Protect& protect, Courier& courier, Intake& intake,
                const HonouredRights& rights, const ClusterKey& key, std::stop_source stop)
       : link_(std::move(link)),
         name_(name),
         store_(store),
         protect_(protect),
         courier_(courier),
+        intake_(intake),
         rights_(rights),
         key_(key),
         stop_(std::move(stop)) {
@@ -117,6 +121,9 @@ class Conversation {
         reply.damage = error.what();
       }
     }
+    std::optional<Intake::Claim> place;
+    if (request.can_call_again && !request.only_checks && !place.emplace(intake_).is_granted())
+      turn_away(reply);
     std::optional<CopyWriter> writer;
     try {
       if (request.only_checks) throw BadCopy(reply.damage);
@@ -132,6 +139,15 @@ class Conversation {
     receive_copy(copy, *writer);
     store_.note_sound(copy);
     send(link_, StorageReply{StorageOutcome::done});
+  }
+
+  // Senders that stall are dropped within the session's patience, so beyond that the disk has hung.
+  [[noreturn]] void turn_away(StorageReply reply) {
+    if (intake_.seconds_without_progress() > (kSessionPatience + kStoragePatience).count())
+      fail("its disk does not answer");
+    reply.outcome = StorageOutcome::busy;
+    send(link_, reply);
+    throw LinkError("it has no place for the copy");
   }
 
   // A client's right outlasts its upload, from which others' jobs may then start.
@@ -159,6 +175,7 @@ class Conversation {
     for (Index first = 0; first < copy.chunks(); first += chunk_count(frame_)) {
       receive_chunks(link_, copy.chunks() - first, frame_);
       show_life();
+      intake_.note_progress();
       if (failure) continue;
       try {
         if (!seal.holds(first, frame_)) fail("{} was damaged on its way", copy.name());
@@ -198,6 +215,7 @@ class Conversation {
   Store& store_;
   const StorageServer::Protect& protect_;
   Courier& courier_;
+  Intake& intake_;
   const HonouredRights& rights_;
   const ClusterKey& key_;
   std::stop_source stop_;
@@ -227,7 +245,7 @@ class StorageServer::Session {
       Conversation conversation(BlockingLink::accepted(std::move(socket), server.key_,
                                                        kSessionPatience, stop_.get_token()),
                                 server.name_, server.store_, server.protect_, server.courier_,
-                                server.rights_, server.key_, stop_);
+                                server.intake_, server.rights_, server.key_, stop_);
       for (;;) {
         conversation.await_request();
         idle_since_ = kBusy;
@@ -241,7 +259,7 @@ class StorageServer::Session {
   }
 
   std::stop_source stop_;
-  std::atomic<double> idle_since_ = monotonic_seconds();
+  std::atomic<double> idle_since_ = monotonic_seconds() + kGreetingSeconds;
   std::atomic<bool> is_over_ = false;
   std::thread thread_;
 };

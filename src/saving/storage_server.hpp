@@ -4,6 +4,7 @@
 #include <atomic>
 #include <functional>
 
+#include "saving/intake.hpp"
 #include "saving/keeper.hpp"
 #include "saving/rights.hpp"
 #include "saving/store.hpp"
@@ -37,6 +38,7 @@ class StorageServer {
   ClusterKey key_;
   Protect protect_;
   Courier& courier_;
+  Intake intake_;
   HonouredRights rights_;
   std::list<Session> sessions_;  // the acceptor's
   std::jthread acceptor_;

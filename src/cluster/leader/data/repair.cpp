@@ -107,7 +107,9 @@ bool Repairer::update_nodes() {
   for (const auto& [name, worker] : cluster_.workers) {
     const StorageNode node{name, worker.info().rack};
     const auto [rack, is_new] = racks_.try_emplace(name, node.rack);
-    if (is_new && !is_first) settled_at_ = cluster_.now + kSettleSeconds;
+    // A steady trickle of them leaves every other period for spreading data.
+    if (is_new && !is_first && cluster_.now > settled_at_ + kSettleSeconds)
+      settled_at_ = cluster_.now + kSettleSeconds;
     if (std::exchange(rack->second, node.rack) != node.rack)
       for (auto& [id, dataset] : cluster_.datasets) dataset.protection_if_whole.clear();
     if (worker.record.down || worker.record.drained) away_.push_back(name);

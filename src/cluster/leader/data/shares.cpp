@@ -25,6 +25,7 @@ constexpr double kFullDiskShare = 0.03;  // that is still free
 // of a save and of its records, in an attempt's record and in the roster.
 constexpr Index kLeastRoomForRecords = 80'000'000;
 constexpr Index kRoomForEachWorker = 5'000;
+constexpr Index kTriesToCatchUp = 3;  // while that room is lacking
 
 void add_copies(const Cluster& cluster, const Placement& placement, double shard_bytes,
                 BytesByHost& bytes) {
@@ -172,7 +173,10 @@ void take_room_for_records(Cluster& cluster, const std::string& coordinator, Ind
 }
 
 std::optional<std::string> outgrown_share(Cluster& cluster, Job& job) {
-  if (cluster.lack_of_room_for_records && !job.is_rebuild())
+  // Steps that were shown need no new rows, so a job that has stopped may still save them.
+  const bool may_catch_up =
+      !job.run && job.setbacks < kTriesToCatchUp && job.log.end() > job.progress().resumes_after();
+  if (cluster.lack_of_room_for_records && !job.is_rebuild() && !may_catch_up)
     return cluster.lack_of_room_for_records;
   KeptBytes& kept = job.kept;
   // Admission has judged a new job by its plan, and a rebuild adds nothing to what is kept.

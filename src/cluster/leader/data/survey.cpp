@@ -50,11 +50,15 @@ Survey survey_of(const Cluster& cluster, Dataset& dataset, std::span<const NodeN
     }
     survey.troubled.insert(shard.rank);
     const auto is_presumed = [&](const NodeName& node) {
+      if (const Worker* const worker = find(cluster.workers, node);
+          worker != nullptr && is_missing(cluster, *worker) &&
+          copies.is_unchecked(shard.rank, node))
+        return false;
       return !copies.is_bad(shard.rank, node) && !record.copies.is_bad(shard.rank, node);
     };
     const auto counts = [&](const NodeName& node) { return copies.counts(shard.rank, node); };
-    presumed.push_back(damaged.contains(shard.rank) ? only_where(shard.placement, is_presumed)
-                                                    : shard.placement);
+    const bool has_marks = damaged.contains(shard.rank) || in_question.contains(shard.rank);
+    presumed.push_back(has_marks ? only_where(shard.placement, is_presumed) : shard.placement);
     checked.push_back(in_question.contains(shard.rank) ? only_where(presumed.back(), counts)
                                                        : presumed.back());
     if (is_intact(cluster, record, shard)) intact.push_back(shard.placement);

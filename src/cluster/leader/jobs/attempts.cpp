@@ -110,8 +110,7 @@ void block(Cluster& cluster, Job& job, const std::string& reason) {
   become(cluster, job, job.life().blocked(reason));
 }
 
-void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed,
-                   std::set<JobId> lenders) {
+void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Debts debts) {
   Progress& progress = job.progress();
   AttemptRecord attempt = job.next.attempt ? *job.next.attempt : AttemptRecord{};
   const Arithmetic arithmetic = crew.workers.front()->arithmetic();
@@ -139,7 +138,7 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed,
   if (!has_unsaved_steps(job)) attempt.shown_with.reset();
   attempt.until.reset();
   const bool only_catches_up = crew.only_catches_up || attempt.shown_with;
-  if (job.move && crew.layout != attempt.layout)
+  if (job.move && job.move->is_for_speed && crew.layout != attempt.layout)
     progress.shrank_at = {progress.shrank_at[1], cluster.steady_date()};
   if (attempt.layout != crew.layout) progress.save_timings.clear();
   attempt.layout = crew.layout;
@@ -153,8 +152,11 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed,
   attempt.end = {time.end_time, time.steps, time.until_converged};
   attempt.from = progress.saved();
   attempt.replay_to = job.log.end();
-  attempt.passed = std::move(passed);
-  attempt.lenders = std::move(lenders);
+  attempt.passed = std::move(debts.passed);
+  attempt.lenders = std::move(debts.lenders);
+  attempt.losers = std::move(debts.losers);
+  attempt.own_workers = debts.own_workers;
+  attempt.is_for_a_pause = job.life().is_pausing();
   attempt.takeovers = 0;
   attempt.takeover.reset();
   add_recipe(attempt, job, sizes_to_repeat(attempt, progress, job.log));
@@ -172,7 +174,8 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed,
                   crew.layout.id(), attempt.lineages.back().lineage, progress.cause},
                  kLongestHistory);
   job.next.attempt = std::make_shared<const AttemptRecord>(std::move(attempt));
-  if (std::exchange(job.move, std::nullopt) && job.life().has_workers())
+  if (const auto move = std::exchange(job.move, std::nullopt);
+      move && move->is_for_speed && job.life().has_workers())
     job.unpaid_since = job.stopped_at - progress.save_seconds;
   if (progress.attempt == Attempt(1)) job.layouts.clear();  // its scheme is now fixed
   Life life = job.life().started();
@@ -310,6 +313,7 @@ void on_durable(Cluster& cluster, Job& job, const JobRecord& before) {
 void pause_once_saved(Cluster& cluster, Job& job) {
   if (!has_unsaved_steps(job)) return pause_at_once(cluster, job);
   job.retry_at = kLongAgo;
+  if (!job.life().has_workers()) job.stopped_at = cluster.now;  // its brief wait for them begins
   become(cluster, job,
          job.life().stopped().explained(Trouble::interrupted,
                                         "it pauses once the steps that were shown are saved"));

@@ -10,8 +10,15 @@ void become(Cluster& cluster, Job& job, Life life);
 // As Life::blocked.
 void block(Cluster& cluster, Job& job, const std::string& reason);
 
-void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Passed passed,
-                   std::set<JobId> lenders);
+// As AttemptRecord has them.
+struct Debts {
+  Passed passed;
+  std::set<JobId> lenders;
+  std::set<JobId> losers;
+  Index own_workers = 0;
+};
+
+void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Debts debts);
 
 // Takes over whatever an earlier leader left `job` doing.
 void adopt(Cluster& cluster, Job& job);

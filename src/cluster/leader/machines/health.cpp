@@ -50,8 +50,7 @@ using Standing = StorageBasis::Standing;
 
 Standing standing_of(const Cluster& cluster, const Worker& worker) {
   // No save commits without the members of its attempt, so waiting for them costs nothing.
-  if (worker.record.down || worker.record.drained ||
-      (!worker.heard && !worker.claim && cluster.now > kPresumedStorageSeconds))
+  if (worker.record.down || worker.record.drained || (is_missing(cluster, worker) && !worker.claim))
     return Standing::away;
   if (is_full(worker)) return Standing::full;
   if (worker.leaving) return Standing::stopping;
@@ -164,6 +163,10 @@ std::vector<Worker*> find_silent_workers(Cluster& cluster) {
     silent.push_back(&worker);
   }
   return silent;
+}
+
+bool is_missing(const Cluster& cluster, const Worker& worker) {
+  return !worker.heard && cluster.now > kPresumedStorageSeconds;
 }
 
 bool is_responsive(const Cluster& cluster, const Worker& worker) {

@@ -28,6 +28,8 @@ void mark_down(Cluster& cluster, Worker& worker, const std::string& why);
 // Marks them down, and returns them.
 std::vector<Worker*> find_silent_workers(Cluster& cluster);
 
+// This leader has had time to hear from it, and has not, though it is not yet given up.
+bool is_missing(const Cluster& cluster, const Worker& worker);
 // Up, and its heartbeat is not overdue.
 bool is_responsive(const Cluster& cluster, const Worker& worker);
 

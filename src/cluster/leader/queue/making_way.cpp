@@ -50,18 +50,33 @@ void refill(Round& round, Job& job, Index wanted, Worth least) {
     if (!other->run || !has_borrowed(*other, job)) continue;
     if (other->life().stop() == Stop::yield)
       lacking -= spares_from(*other);
-    else if (other->next.attempt->machines() <= spares_wanted(std::ssize(job.members())))
+    else
       borrowers.push_back(other);
   }
   std::ranges::stable_sort(borrowers, {}, [](const Job* other) {
     return std::pair(other->next.attempt->machines(), -other->run->began);
   });
   for (Job* const other : borrowers) {
-    const Index gained = lacking > 0 ? spares_from(*other) : 0;
+    const bool is_small =
+        other->next.attempt->machines() <= spares_wanted(std::ssize(job.members()));
+    const Index may_lack = is_small ? 0 : wanted - spares_needed(job);
+    const Index gained = lacking > may_lack ? spares_from(*other) : 0;
     if (gained == 0) continue;
     lacking -= gained;
     stop_at_save(round.cluster, *other, Stop::yield, making_way_for(job));
   }
+}
+
+// Nothing unless the job has grown while others waited, and could go back.
+std::optional<Crew> crew_before_growth(Round& round, Job& job) {
+  const AttemptRecord& attempt = *job.next.attempt;
+  const Index own = std::max(attempt.own_workers, job.spec().fewest);
+  if (attempt.own_workers == 0 || own >= attempt.machines() || attempt.takeover)
+    return std::nullopt;
+  Workers members = round.members_of(job);
+  sort_best_first(round.cluster, job, members);
+  members.resize(std::min(own, std::ssize(members)));
+  return choose_crew(round.cluster, job, members, own, true);
 }
 
 }  // namespace
@@ -111,6 +126,32 @@ std::optional<Index> make_way(Round& round, Job& job, Index least, Workers open,
   for (Job* const other : debtors)
     stop_at_save(round.cluster, *other, Stop::yield, making_way_for(job));
   return std::ssize(debtors);
+}
+
+std::optional<Index> take_back_growth(Round& round, Job& job, Index least, Workers open,
+                                      const std::function<bool(const Job&)>& owe) {
+  Cluster& cluster = round.cluster;
+  std::vector<std::pair<Job*, CrewPlan>> shrinking;
+  for (Job* const other : round.running) {
+    if (!other->run || other->is_rebuild() || other->life().stop() == Stop::yield || owe(*other))
+      continue;
+    const std::optional<Crew> crew = crew_before_growth(round, *other);
+    if (!crew) continue;
+    const std::unordered_set<const Worker*> staying(crew->workers.begin(), crew->workers.end());
+    for (Worker* const member : round.members_of(*other))
+      if (!staying.contains(member)) open.push_back(member);
+    shrinking.emplace_back(other, plan_of(*crew)).second.is_for_speed = false;
+    const std::optional<Index> stopped = make_way(round, job, least, open, owe);
+    if (!stopped) continue;
+    for (auto& [grown, plan] : shrinking) {
+      grown->move = std::move(plan);
+      if (grown->life().stop() == Stop::none)
+        stop_at_save(cluster, *grown, Stop::restart,
+                     fmt::format("job {} needs the workers that it grew onto", job.shown_id()));
+    }
+    return *stopped + std::ssize(shrinking);
+  }
+  return std::nullopt;
 }
 
 bool recall_spares(Round& round, Job& job, Index least, const Workers& open) {

@@ -18,10 +18,15 @@ std::optional<Crew> crew_without(Round& round, Job& job, Index least, Workers wo
 std::optional<Index> make_way(Round& round, Job& job, Index least, Workers open,
                               const std::function<bool(const Job&)>& owe);
 
+// Likewise, if the jobs that have grown while others waited also go back to their former size.
+std::optional<Index> take_back_growth(Round& round, Job& job, Index least, Workers open,
+                                      const std::function<bool(const Job&)>& owe);
+
 // For a job that has just lost machines. Returns whether it should wait for spares that it has
 // lent.
 bool recall_spares(Round& round, Job& job, Index least, const Workers& open);
-// Stops small jobs that have borrowed from a running one, until its reserve will be whole again.
+// Stops jobs that have borrowed from a running one, until its reserve will be whole again. One with
+// more workers than it has spares is stopped only for a rank that needs one now.
 void refill_reserve(Round& round, Job& job);
 
 }  // namespace millrace::leader

@@ -70,8 +70,14 @@ void keep_waiting(Cluster& cluster, Job& job, bool is_blocked, const std::string
   become(cluster, job, is_blocked ? job.life().blocked(reason) : job.life().queued(reason));
 }
 
+// A rebuild has the standing of the job that waits for it.
+bool stands_as_displaced(const Cluster& cluster, const Job& job) {
+  const Job* const served = find(cluster.jobs, job.shown_id());
+  return is_displaced(job) || (served != nullptr && served->waiting() && is_displaced(*served));
+}
+
 Workers idle_for(const Round& round, const Job& job, bool is_head) {
-  if (is_displaced(job)) return round.all_idle();
+  if (stands_as_displaced(round.cluster, job)) return round.all_idle();
   const bool borrows = is_head && seconds_since_asking(round, job) > kRespectSparesSeconds;
   return borrows ? round.all_but_reserves() : round.free;
 }
@@ -152,14 +158,12 @@ void serve_queue(Round& round) {
     }
     // Machines often return together, so those that are first should not fix a smaller layout.
     if (capacity < full_count(job) && !has_settled(round)) continue;
-    const bool takes_fewer = is_displaced(job) && has_settled(round);
+    const bool takes_fewer = stands_as_displaced(round.cluster, job) && has_settled(round);
     const Index least = takes_fewer
                             ? job.spec().fewest
                             : std::min(capacity, std::max(round.not_full, job.spec().fewest));
     Workers open = round.open_to(job, idle);
-    const auto owes = [&](const Job& other) {
-      return has_passed(other, job) || (is_displaced(job) && has_borrowed(other, job));
-    };
+    const auto owes = debtors_of(round.cluster, job);
     // Otherwise it would stop just enough other jobs to fail on the same machine again.
     if (Workers sound = without_offenders(round, job, open);
         sound.size() < open.size() && capacity - least >= std::ssize(open) - std::ssize(sound) &&
@@ -176,7 +180,8 @@ void serve_queue(Round& round) {
     keep_waiting(round.cluster, job, is_displaced(job), reason_to_wait(round, job, open, least));
     if (head != nullptr) continue;
     head = &job;
-    const std::optional<Index> stopped = make_way(round, job, least, open, owes);
+    std::optional<Index> stopped = make_way(round, job, least, open, owes);
+    if (!stopped) stopped = take_back_growth(round, job, least, open, owes);
     if (stopped > 0) mark_overtaken(round.cluster, job);
     if (stopped) round.free.clear();
   }

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/machines/claims.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/speeds.hpp"
 #include "cluster/leader/queue/spares.hpp"
+#include "cluster/leader/rebuilds/plan.hpp"
 
 namespace millrace::leader {
 
@@ -32,6 +34,21 @@ Index spares_of(const Job& job) {
              : 0;
 }
 
+Index spares_held(const Job& job, Index for_losses) {
+  const Index wanted = spares_of(job);
+  if (wanted == 0 || !job.run) return wanted;
+  Index going = 0, slow = 0;
+  for (const Worker* member : job.run->members) {
+    if (member->record.drained || member->leaving)
+      ++going;
+    else if (member->is_named())
+      ++slow;
+  }
+  const Index doubled = std::ssize(job.members()) - job.next.attempt->machines();
+  // Most slow members recover before a move is due, so they share the spares that await a loss.
+  return std::min(std::max(for_losses, slow) + going + doubled, wanted);
+}
+
 }  // namespace
 
 bool is_displaced(const Job& job) {
@@ -45,24 +62,32 @@ bool has_passed(const Job& job, const Job& other) {
   return then != nullptr && *then == other.progress().ticket.number;
 }
 
+std::function<bool(const Job&)> debtors_of(const Cluster& cluster, const Job& waiter) {
+  std::vector<const Job*> creditors{&waiter};
+  if (waiter.is_rebuild())
+    for (const Job* other : users_jobs(cluster))
+      if (const std::optional<DatasetId>& start = beginning(other->next);
+          other->waiting() && start && start->job == waiter.shown_id())
+        creditors.push_back(other);
+  return [&waiter, creditors](const Job& job) {
+    return (waiter.is_rebuild() && job.next.attempt->losers.contains(waiter.shown_id())) ||
+           std::ranges::any_of(creditors, [&](const Job* other) {
+             // Or two rebuilds could stop each other by turns.
+             if (job.is_rebuild() && other != &waiter) return false;
+             return has_passed(job, *other) || (is_displaced(*other) && has_borrowed(job, *other));
+           });
+  };
+}
+
 bool has_borrowed(const Job& job, const Job& owner) {
   return job.next.attempt && job.next.attempt->lenders.contains(owner.id);
 }
 
 Index spares_in_reserve(const Job& job) {
-  const Index wanted = spares_of(job);
-  if (wanted == 0 || !job.run) return wanted;
-  Index going = 0, slow = 0;
-  for (const Worker* member : job.run->members) {
-    if (member->record.drained || member->leaving)
-      ++going;
-    else if (member->is_named())
-      ++slow;
-  }
-  const Index doubled = std::ssize(job.members()) - job.next.attempt->machines();
-  // Most slow members recover before a move is due, so they share the spares that await a loss.
-  return std::min(std::max(wanted / kSparesForEachInReserve, slow) + going + doubled, wanted);
+  return spares_held(job, spares_of(job) / kSparesForEachInReserve);
 }
+
+Index spares_needed(const Job& job) { return spares_held(job, 0); }
 
 Round::Round(Cluster& whole) : cluster(whole) {
   for (auto& [name, worker] : cluster.workers) {
@@ -146,7 +171,7 @@ Workers Round::only_sound(Workers workers) const {
 Workers Round::to_grow_on(const Job& job, Workers idle) const {
   if (std::ranges::any_of(catching_up, [&](const Job* other) { return other != &job; })) return {};
   const Index healthy = std::ssize(healthy_workers(cluster));
-  // A machine that is down may return, and workers that a job has grown onto are not taken back.
+  // A machine that is down may return, and giving workers back costs a change of layout.
   const Index down = std::ranges::count_if(cluster.workers, [](const auto& entry) {
     return entry.second.record.down && !entry.second.record.drained;
   });
@@ -165,6 +190,28 @@ Workers Round::to_grow_on(const Job& job, Workers idle) const {
       for (const NodeName& name : other->spares) awaited.insert(find(cluster.workers, name));
   std::erase_if(idle, [&](const Worker* worker) { return awaited.contains(worker); });
   return idle;
+}
+
+std::set<JobId> Round::losers_for(const Job& job, bool goes_on) {
+  if (job.is_rebuild()) return {};
+  if (!losers_) {
+    losers_.emplace();
+    for (const Job* other : users_jobs(cluster))
+      if (const auto lost = lost_datasets_of(cluster, *other); lost && !lost->empty())
+        losers_->insert(other->id);
+  }
+  std::set<JobId> losers = *losers_;
+  std::erase_if(losers, [&](const JobId& id) {
+    return id == job.id || (goes_on && !job.next.attempt->losers.contains(id));
+  });
+  return losers;
+}
+
+Index Round::own_workers_of(const Job& job, const Crew& crew) const {
+  const auto waits = [&](const Job* other) { return other != &job && !other->run; };
+  if (!is_displaced(job) || std::ranges::none_of(waiting, waits)) return crew.layout.ranks();
+  const AttemptRecord& last = *job.next.attempt;
+  return last.own_workers > 0 ? last.own_workers : last.layout.ranks();
 }
 
 void Round::start(Job& job, const Crew& crew, std::span<Job* const> ahead) {
@@ -189,7 +236,9 @@ void Round::start(Job& job, const Crew& crew, std::span<Job* const> ahead) {
     if (borrows || (goes_on && has_borrowed(job, other))) lenders.insert(id);
   }
   const bool was_restarting = job.life().is(Phase::restarting);
-  start_attempt(cluster, job, crew, std::move(passed), std::move(lenders));
+  start_attempt(
+      cluster, job, crew,
+      {std::move(passed), std::move(lenders), losers_for(job, goes_on), own_workers_of(job, crew)});
   if (is_catching_up(job)) catching_up.insert(&job);
   ++starts;
   held[job.spec().user] += job.next.attempt->machines();

@@ -17,11 +17,17 @@ bool is_displaced(const Job& job);
 // Whether `job` went past `other`, which has been waiting ever since.
 bool has_passed(const Job& job, const Job& other);
 
+// Tells whether a running job must give its workers to `waiter`. A rebuild is owed those of any job
+// that had its turn after the loss, and whatever is owed to the jobs that wait for its data.
+std::function<bool(const Job&)> debtors_of(const Cluster& cluster, const Job& waiter);
+
 // Whether `job` runs on workers that would otherwise be spares of `owner`.
 bool has_borrowed(const Job& job, const Job& owner);
 // How many of its spares a job does not lend: a quarter, or one for each slow member if that is
 // more, and besides one for each rank that must move or shares a worker.
 Index spares_in_reserve(const Job& job);
+// Of those, the ones that it has a use for now.
+Index spares_needed(const Job& job);
 
 class Round {
  public:
@@ -66,9 +72,12 @@ class Round {
   Index starts = 0;
 
  private:
+  std::set<JobId> losers_for(const Job& job, bool goes_on);
+  Index own_workers_of(const Job& job, const Crew& crew) const;
   void keep_spares_for(Job& job, Index wanted, const Workers& candidates, Workers& into);
   void drop_busy_workers();
 
+  std::optional<std::set<JobId>> losers_;  // the jobs that have lost data, once that is needed
   std::shared_ptr<const MemoryHeld> memory_;
   std::pair<Index, Index> memory_as_of_;  // `starts`, and how many jobs ran
 };

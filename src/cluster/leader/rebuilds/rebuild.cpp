@@ -62,17 +62,23 @@ std::vector<DatasetId> to_fetch(const Cluster& cluster, const Job& job, const Da
   return ids;
 }
 
-void assign(Cluster& cluster, Job& rebuild, const Job& job, Plan plan) {
+// The fewest workers and the most that a rebuild waits for. They are its job's, as far as the
+// layout has ranks for them.
+std::pair<Index, Index> size_for(const Job& job, const Plan& plan) {
   const Index ranks = plan.task.author.layout.ranks();
-  rebuild.next.spec =
-      std::make_shared<const JobSpec>(JobSpec{.user = job.spec().user,
-                                              .settings = std::move(plan.settings),
-                                              .wanted = ranks,
-                                              .fewest = std::min(job.spec().fewest, ranks),
-                                              .start = job.spec().start,
-                                              .submitted = job.spec().submitted,
-                                              .conversion = job.spec().conversion,
-                                              .rebuild = std::move(plan.task)});
+  return {std::min(job.spec().fewest, ranks), std::min(job.spec().wanted, ranks)};
+}
+
+void assign(Cluster& cluster, Job& rebuild, const Job& job, Plan plan) {
+  const auto [fewest, wanted] = size_for(job, plan);
+  rebuild.next.spec = std::make_shared<const JobSpec>(JobSpec{.user = job.spec().user,
+                                                              .settings = std::move(plan.settings),
+                                                              .wanted = wanted,
+                                                              .fewest = fewest,
+                                                              .start = job.spec().start,
+                                                              .submitted = job.spec().submitted,
+                                                              .conversion = job.spec().conversion,
+                                                              .rebuild = std::move(plan.task)});
   Progress& progress = rebuild.progress();
   progress.save = plan.source.save;
   progress.saved_row = {.step = plan.source.row.step};
@@ -84,10 +90,11 @@ void assign(Cluster& cluster, Job& rebuild, const Job& job, Plan plan) {
   cluster.touch(rebuild.id);
 }
 
-bool is_assigned(const Job& rebuild, const Plan& plan) {
+bool is_assigned(const Job& rebuild, const Job& job, const Plan& plan) {
   const JobSpec& spec = rebuild.spec();
   return rebuild.progress().save == plan.source.save && spec.settings == plan.settings &&
-         spec.rebuild->author == plan.task.author && spec.rebuild->datasets == plan.task.datasets;
+         spec.rebuild->author == plan.task.author && spec.rebuild->datasets == plan.task.datasets &&
+         std::pair(spec.fewest, spec.wanted) == size_for(job, plan);
 }
 
 Job& start_rebuild(Cluster& cluster, Job& job, Plan plan) {
@@ -165,8 +172,18 @@ std::string how_to_forget(const DatasetId& id) {
                      is_field ? "" : ", which gives up all earlier ones too");
 }
 
-std::string warning_of(const Cluster& cluster, const Job& job, const Job* rebuild,
-                       const Dataset& lost, const std::string* obstacle) {
+// Whether it lacks nothing but free workers. Its capacity counts full disks too, since room often
+// returns.
+bool awaits_its_turn(Cluster& cluster, Job& rebuild) {
+  const Index with_room = std::ranges::count_if(cluster.workers, [](const auto& entry) {
+    return entry.second.is_healthy() && !is_full(entry.second);
+  });
+  return rebuild.capacity > 0 && rebuild.life().is(Phase::queued) &&
+         rebuild.spec().fewest <= with_room && !why_stranded(cluster, rebuild);
+}
+
+std::string warning_of(Cluster& cluster, const Job& job, Job* rebuild, const Dataset& lost,
+                       const std::string* obstacle) {
   std::string text = name_of(job, lost) + " cannot be made whole, and ";
   if (rebuild != nullptr && rebuild->run)
     return text + fmt::format("a rebuild that computes it again has reached step {}",
@@ -178,6 +195,7 @@ std::string warning_of(const Cluster& cluster, const Job& job, const Job* rebuil
   else
     text += "is computed again by a rebuild, which has no workers now: " + rebuild->life().reason();
   if (lost.next.kept && job.progress().save != lost.id()) return text + how_to_forget(lost.id());
+  if (obstacle == nullptr && rebuild != nullptr && awaits_its_turn(cluster, *rebuild)) return text;
   return text + way_out(cluster, job, lost.id().step);
 }
 
@@ -193,13 +211,6 @@ void halt_if_stranded(Cluster& cluster, Job& job, bool is_stranded) {
     halt(cluster, job, Phase::finished, reason_for_finish(job));
   else if (is_halted && job.loss.can_be_rebuilt)
     halt(cluster, job, Phase::halted, "it has finished, and its last save is being computed again");
-}
-
-// Its capacity counts full disks too, since room often returns.
-bool has_disks_for(const Cluster& cluster, const Job& rebuild) {
-  return rebuild.spec().fewest <= std::ranges::count_if(cluster.workers, [](const auto& entry) {
-           return entry.second.is_healthy() && !is_full(entry.second);
-         });
 }
 
 void tend(Cluster& cluster, Job& job, Job* rebuild) {
@@ -240,9 +251,7 @@ void tend(Cluster& cluster, Job& job, Job* rebuild) {
   const bool is_imminent = cluster.now - *loss.since < kLeastWaitForOutputSeconds + kStartSeconds;
   const bool is_under_way =
       rebuild != nullptr &&
-      (rebuild->life().has_workers() ||
-       (lacks_save && rebuild->capacity > 0 && rebuild->life().is(Phase::queued) &&
-        has_disks_for(cluster, *rebuild) && !why_stranded(cluster, *rebuild)));
+      (rebuild->life().has_workers() || (lacks_save && awaits_its_turn(cluster, *rebuild)));
   const bool is_fetching = !job.keeping.wanted.empty() && job.keeping.fetches.failures == 0;
   loss.is_worth_waiting_for = loss.can_be_rebuilt && (is_imminent || is_under_way || is_fetching);
   loss.warning = awaits_fetch ? name_of(job, *lost->back()) +
@@ -295,7 +304,7 @@ bool take_next_task(Cluster& cluster, Job& rebuild) {
     block(cluster, rebuild, "it waits for the kept copy to be fetched");
     return false;
   }
-  if (!is_assigned(rebuild, std::get<Plan>(plan)))
+  if (!is_assigned(rebuild, *job, std::get<Plan>(plan)))
     assign(cluster, rebuild, *job, std::move(std::get<Plan>(plan)));
   return true;
 }

@@ -32,9 +32,11 @@ void enqueue(Cluster& cluster, Job& job, const std::string& cause) {
   job.setbacks = job.fruitless = 0;
   job.retry_at = kLongAgo;
   become(cluster, job, job.life().with_goal(Goal::run));
-  if (!job.run) job.progress().ticket.asked = cluster.date;
+  const bool is_out_of_turn = job.run && job.next.attempt->is_for_a_pause;
+  if (!job.run || is_out_of_turn) job.progress().ticket.asked = cluster.date;
   job.progress().cause = cause;
   become(cluster, job, job.run ? job.life().explained("") : Life());
+  if (is_out_of_turn) stop_at_save(cluster, job, Stop::yield, cause);
 }
 
 void pause(Cluster& cluster, Job& job, const Request& request) {
@@ -154,8 +156,10 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
       after.time.reached(last.step - 1, last.time - last.dt))
     fail<BadInput>("job {} is already past that end, at step {} and time {:.6g}", job.id, last.step,
                    last.time);
-  if (after.time != before.time && job.life().is(Phase::finished))
-    require_place_in_queue(cluster, spec.user);
+  // One that has finished is halted while its last save is lost.
+  const bool had_finished =
+      job.life().is(Phase::finished) || (job.life().is(Phase::halted) && is_complete(cluster, job));
+  if (after.time != before.time && had_finished) require_place_in_queue(cluster, spec.user);
   if (after.resources != before.resources) {
     if (after.resources.workers || after.resources.layout)
       spec.wanted = wanted_workers(after, spec.wanted);
@@ -191,7 +195,7 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
       stop_at_save(cluster, job, Stop::restart, "its settings were changed");
   } else if (is_complete(cluster, job)) {
     halt(cluster, job, Phase::finished, reason_for_finish(job));
-  } else if (job.life().is(Phase::finished)) {
+  } else if (had_finished) {
     enqueue(cluster, job, "it was extended");
   }
 }
@@ -240,6 +244,10 @@ void resize(Cluster& cluster, Job& job, const Request& request) {
     fail<BadInput>("min_workers must be from 1 to workers, which is {}", workers);
   JobSpec spec = job.spec();
   override_workers(spec.settings, workers);
+  if (spec.settings.resources.layout && fewest.value_or(workers) != workers)
+    fail<BadInput>(
+        "min_workers has no effect with a layout, since a pinned job never shrinks; first remove "
+        "resources.layout with `millrace amend`");
   if (fewest) spec.settings.resources.min_workers = fewest;
   change(cluster, job, std::move(spec));
 }

@@ -165,6 +165,7 @@ struct LiveAttempt {
 struct CrewPlan {
   Layout layout;
   std::vector<NodeName> members;  // by rank
+  bool is_for_speed = true;
 };
 
 using BytesByHost = std::unordered_map<std::string, double>;

@@ -27,8 +27,9 @@ MILLRACE_JSON(AttemptSummary, attempt, date, from_step, workers, layout_id, line
 MILLRACE_JSON(End, end_time, steps, until_converged)
 MILLRACE_JSON(Recipe, after, author, settings, sizes)
 MILLRACE_JSON(AttemptRecord, agreed, recipes, until, shown_with, end, began, layout, members,
-              arithmetic, revision, from, replay_to, passed, lenders, lineages, history, takeovers,
-              takeover, past_takeovers, shown_by, refuted)
+              arithmetic, revision, from, replay_to, passed, lenders, losers, own_workers,
+              is_for_a_pause, lineages, history, takeovers, takeover, past_takeovers, shown_by,
+              refuted)
 MILLRACE_JSON(Ticket, number, asked, overtaken)
 MILLRACE_JSON(JobEvent, number, state, reason)
 MILLRACE_JSON(PartlyFilled, folder, save, parts)

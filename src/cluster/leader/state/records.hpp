@@ -174,6 +174,10 @@ struct AttemptRecord {
   Step replay_to;          // the end of the log when it began
   Passed passed;
   std::set<JobId> lenders;  // the jobs whose spares its workers would otherwise be
+  std::set<JobId>
+      losers;  // the jobs that had lost data, and not yet rebuilt it, when it had its turn
+  Index own_workers = 0;        // the most that it has had since its turn while no other job waited
+  bool is_for_a_pause = false;  // so it did not go through the queue
   std::vector<Lineage> lineages;
   std::vector<AttemptSummary> history;
   std::optional<Author> shown_by;  // of the rows up to `replay_to`, if that is another
