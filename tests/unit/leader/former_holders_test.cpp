@@ -2,6 +2,7 @@
 #include "leader/weak_saves.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/drains.hpp"
 #include "cluster/leader/data/fallback.hpp"
 
 namespace millrace::model {
@@ -54,6 +55,45 @@ TEST_F(FormerHolders, OnceTheyReturnStatusNoLongerSaysThatTheSaveCannotBeMadeWho
     }
     ASSERT_LT(world_.now, limit) << reason();
   }
+}
+
+TEST_F(FormerHolders, AReaderIsToldToWaitWhileTheirFilesAreBeingLookedAt) {
+  const DatasetId save = *progress_of(world_.store, job_)->save;
+  EXPECT_FALSE(world_.leader().may_be_made_again(save));
+  for (Index number = 3; number < 8; ++number) world_.machines.start(world_.machine(number));
+  world_.run_until([&] { return world_.leader().may_be_made_again(save); }, 5);
+}
+
+TEST_F(FormerHolders, EphemeralOnesHandOverTheirFilesBeforeTheyGo) {
+  for (Index number = 3; number < 8; ++number) {
+    Machine& machine = world_.machine(number);
+    world_.machines.start(machine);
+    machine.info.is_ephemeral = machine.leaving = true;
+  }
+  world_.watchers.emplace_back([&](bool /*is_shown*/) {
+    for (auto& [name, machine] : world_.machines.all)
+      if (machine.up && machine.is_released) world_.machines.wipe(machine);
+  });
+  const Index shown = world_.seen[job_].step;
+  world_.run_until([&] { return world_.seen[job_].step > shown && !world_.machine(3).up; }, 100);
+}
+
+// As after a restore, whose manifests name the workers of the backup's day.
+TEST(UnknownFiles, KeepTheirWorkerWhileTheNamedHoldersAreUnheardOrTheManifestIsLost) {
+  leader::Cluster cluster;
+  for (const NodeName name : {"named", "new"}) cluster.workers[name].record.info.name = name;
+  const DatasetId id{"1", Attempt(1), Step(1)};
+  leader::Worker& worker = cluster.workers.at("new");
+  worker.heard = true;
+  leader::adopt(cluster, {{id, {}, {{.placement = {"named"}}}}});
+  cluster.datasets.at(id).protection.emplace();
+  leader::take_inventory(cluster, worker, {id});
+  EXPECT_TRUE(leader::is_in_use(cluster, worker));
+  cluster.workers.at("named").heard = true;
+  EXPECT_FALSE(leader::is_in_use(cluster, worker));
+  leader::forget(cluster, id);
+  cluster.lost_datasets[id] = false;
+  EXPECT_TRUE(leader::is_in_use(cluster, worker));
 }
 
 TEST_F(FormerHolders, OneIsNotShownAsDrainedWhileTheSaveMayNeedItsFiles) {

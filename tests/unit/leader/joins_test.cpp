@@ -1,4 +1,6 @@
 // A job's records are joined into few datasets, and no step's are ever less safe for it.
+#include <gtest/gtest-spi.h>
+
 #include "leader/failing_repairs.hpp"
 #include "leader/output_oracle.hpp"
 #include "leader/weak_saves.hpp"
@@ -122,6 +124,31 @@ TEST_F(Joins, AHoldKeepsThePartsThatItListed) {
     ASSERT_NE(world_.store.manifest(id), nullptr);
     EXPECT_TRUE(world_.machines.is_whole(*world_.store.manifest(id)));
   }
+}
+
+TEST_F(Joins, KeepUpWithAChurnOfEphemeralWorkers) {
+  start(kEndless, 4);
+  world_.watchers.emplace_back([&](bool) {
+    for (auto& [name, machine] : world_.machines.all)
+      if (machine.up && machine.is_released) world_.machines.wipe(machine);
+  });
+  for (Index number = 0; number < 40; ++number) {
+    world_.machines.add();
+    Machine& oldest = world_.machine(number);
+    oldest.info.is_ephemeral = oldest.leaving = oldest.has_news = true;
+    world_.run_for(4);
+  }
+  EXPECT_GT(world_.seen[job_].saved_step, 200);
+  EXPECT_LT(kept().size(), 25);
+}
+
+// Expected to fail. Records after a fallback stay apart, since a join could not be computed again.
+TEST_F(WeakSaves, KnownIssueRecordsAreJoinedWhileAFallbackIsKept) {
+  start(with_output(kEndless));
+  stop_others(3);
+  world_.run_for(150);
+  const std::size_t datasets = world_.store.kept.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(datasets, 25), "datasets");
 }
 
 class JoinsUnderFaults : public Joins {

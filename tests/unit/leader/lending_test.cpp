@@ -226,22 +226,23 @@ TEST_P(Lending, ABorrowerDoesNotTakeTheReserveForItsOwnSpeed) {
 
 TEST_P(Lending, ADrainRecallsSparesFromABorrowerThatHasMoreWorkersThanThose) {
   Case large = large_case();
-  large.resources.min_workers = GetParam() ? kRanks : kRanks - 1;
+  large.resources = {.workers = 98, .min_workers = 97};  // of which the grid has no layout
   job_ = world_.submit(large);
   world_.run_until(job_, "running", 60);
-  for (Index number = 0; number < 2; ++number) world_.machines.add();
   Case larger = small_case(kSpares + 1, kSteps, 200);
   larger.resources.min_workers = kSpares + 1;
   const JobId borrower = world_.submit(larger);
   queue_small_jobs(0);
+  if (GetParam()) world_.replace_leader(1);
+  world_.run_for(20);
   for (const Index rank : {10, 40}) {
     ASSERT_EQ(world_.seen[borrower].state, "running");
     world_.ask("drain", member(rank).info.name);
     world_.run_for(60);
   }
-  EXPECT_EQ(world_.status(job_)["workers"], kRanks);
+  EXPECT_EQ(world_.status(job_)["workers"], 98);
+  EXPECT_EQ(world_.status(job_)["attempt"], 1);
   EXPECT_EQ(world_.seen[borrower].state, "queued");
-  if (!GetParam()) expect_whole_in_attempt(1);
 }
 
 TEST_P(Lending, DrainsRecallSparesToo) {

@@ -434,7 +434,7 @@ TEST_P(WeakSavesEitherWay, AJobThatStartsBetweenALossAndItsRebuildMakesWayForTha
 TEST_F(WeakSaves, AJobThatIsExtendedWhileItsLastSaveIsLostGoesOnOnceThatIsBack) {
   finish_alone(small_case(1, 100));
   swap_own_build_for_a_new_one();
-  ASSERT_EQ(status()["state"], "paused");
+  world_.run_until(job_, "paused", 60);
   ASSERT_EQ(world_.ask("extend", job_, {{"steps", 120}}).status, 200);
   world_.machines.start(world_.machine(0));
   world_.run_until([&] { return saved() == 120; }, 60);
@@ -453,6 +453,55 @@ TEST_F(WeakSaves, ARebuildThatOnlyWaitsItsTurnAdvisesNoBranch) {
   world_.run_for(60);
   EXPECT_THAT(warnings(), HasSubstr("which has no workers now"));
   EXPECT_THAT(warnings(), testing::Not(HasSubstr("to branch")));
+}
+
+TEST_F(WeakSaves, APauseHoldsNoWorkerBackFromTheRebuildThatItWaitsFor) {
+  save_alone();
+  world_.run_until([&] { return world_.seen[job_].step > saved() + 3; }, 10);
+  swap_own_disk_for_others();
+  world_.run_for(12);
+  ASSERT_EQ(rebuild_attempts(), 0);
+  for (Index number = 2; number < 6; ++number)
+    world_.ask("drain", world_.machine(number).info.name);
+  world_.ask("pause", job_);
+  world_.run_until([&] { return saved() == world_.seen[job_].step; }, 150);
+}
+
+TEST_F(WeakSaves, ARebuildThatCannotStartDoesNotKeepTheHeadFromItsWorkers) {
+  world_.machines.add("other");
+  for (Index number = 0; number < 6; ++number) world_.machine(number).info.rack = "own";
+  world_.run_for(5);
+  world_.crash(world_.machine(6));
+  Case settings = with_output(kEndless, 4);
+  settings.resources.min_workers = 4;
+  start(settings);
+  world_.run_until([&] { return saved() > 80; }, 60);
+  lose_copies(DatasetKind::save, Step(70));
+  world_.run_until([&] { return has_rebuild(); }, 200);
+  const JobId first = world_.submit(small_case(1, kEndless));
+  world_.run_until(first, "running", 10);
+  const JobId head = world_.submit(small_case(2, kEndless));
+  world_.run_until(world_.submit(small_case(1, kEndless)), "running", 10);
+  world_.ask("cancel", first);
+  world_.run_until(head, "running", 20);
+}
+
+TEST_F(WeakSaves, AParentCannotBeDeletedWhileItsBranchReliesOnItsFallback) {
+  finish_alone(small_case(1, 100));
+  const JobId parent = turn_to_branch(small_case(1, 10));
+  world_.run_until(job_, "finished", 60);
+  ASSERT_EQ(world_.ask("delete", parent).status, 400);
+  start_others();
+  world_.run_for(30);
+  EXPECT_EQ(world_.ask("delete", parent).status, 200);
+}
+
+TEST_F(WeakSaves, StatusWarnsOfAFirstSaveThatIsWeak) {
+  world_.run_for(5);
+  stop_others();
+  job_ = world_.submit(small_case(1, 10));
+  world_.run_until(job_, "finished", 60);
+  EXPECT_THAT(warnings(), HasSubstr("not all fully protected, so its start is kept"));
 }
 
 TEST_F(WeakSaves, ARebuildOutlastsLossesAndARestartOfAllWorkers) {

@@ -294,6 +294,21 @@ TEST(Standing, APauseOfAJobThatHasLongBeenHaltedWaitsBrieflyForWorkersToSaveItsS
   world.run_until([&] { return world.seen[job].saved_step == world.seen[job].step; }, 60);
 }
 
+TEST(Standing, AJobWhoseRanksShareAWorkerHeedsARaisedMinimum) {
+  Queue world(2);
+  Case settings = exactly(2);
+  settings.resources.min_workers = 1;
+  const JobId job = world.running(settings);
+  world.ask("drain", "w0001");
+  world.run_until([&] { return world.status(job)["workers"] == 1; }, 30);
+  ASSERT_EQ(world.status(job)["nodes"].size(), 2);
+  const JobId other = world.queued(exactly(1), "bo");
+  world.machines.add();
+  world.run_until(other, "running", 10);
+  ASSERT_EQ(world.ask("resize", job, {{"workers", 2}, {"min_workers", 2}}).status, 200);
+  world.run_until([&] { return world.status(job)["workers"] != 1; }, 15);
+}
+
 TEST(Standing, APinnedJobCannotBeGivenAMinimumThatWouldHaveNoEffect) {
   Queue world(4);
   Case settings = exactly(4);

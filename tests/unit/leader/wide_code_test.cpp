@@ -1,5 +1,6 @@
 // A large cluster's saves have the wide code, keep it, and hold nothing up for it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/leader/state/records.hpp"
 #include "cluster/leader/state/shard_table.hpp"
@@ -160,6 +161,18 @@ TEST(WideCode, WhatWasRepairedInAShortageIsWidenedAfterIt) {
   }
   run.world.run_for(100);
   EXPECT_EQ(run.protection()["workers"], 6);
+}
+
+// Expected to fail. Repair crowds the fragments into three racks, and does not spread them again.
+TEST(WideCode, KnownIssueTwoRacksOfFiveAreSurvivedAgainOnceOneHasReturned) {
+  WideJob run(40, 1, 10, 5);
+  ASSERT_EQ(run.protection()["racks"], 2);
+  for (Index n = 1; n < 40; n += 5) run.stop({n, n + 1});
+  run.world.run_for(60);
+  for (Index n = 1; n < 40; n += 5) run.start({n, n + 1});
+  run.world.run_for(120);
+  const Index racks = run.protection()["racks"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(racks, 2), "Which is: 1");
 }
 
 TEST(ShardTable, HasTheBytesThatWereFirstStored) {

@@ -33,6 +33,7 @@ bool has_copies_to_rescue(const Cluster& cluster, const Worker& worker) {
 bool is_in_use(const Cluster& cluster, const Worker& worker) {
   const NodeName& name = worker.name();
   return worker.claim || is_in_takeover(cluster, worker) || !worker.repairs.empty() ||
+         needed_without_manifest(cluster, worker) ||
          std::ranges::any_of(
              cluster.datasets,
              [&](auto& entry) { return needs_worker(cluster, entry.second, worker); }) ||
@@ -42,6 +43,11 @@ bool is_in_use(const Cluster& cluster, const Worker& worker) {
 
 std::optional<std::string> why_still_draining(const Cluster& cluster, const Worker& worker) {
   if (!worker.record.drained) return std::nullopt;
+  if (const std::optional<DatasetId> id = needed_without_manifest(cluster, worker))
+    return fmt::format(
+        "it has data of job {0} that cannot be moved while the coordinators lack its manifest; see "
+        "`millrace status {0}`",
+        id->job);
   const Protection elsewhere = best_protection(cluster.storage, size_of(cluster));
   const Protection most_kept = most_that_is_kept(most_that_is_asked(cluster));
   for (const auto& [id, dataset] : cluster.datasets) {

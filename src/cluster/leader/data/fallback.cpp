@@ -36,6 +36,10 @@ class Scales {
     return needs_.wanted_for(dataset_of(cluster_, job_, fallback), fallback.protection);
   }
 
+  bool is_as_safe(const Dataset* dataset, const SavePoint& fallback) const {
+    return needs_.gives(dataset, wanted_of(fallback));
+  }
+
   // A later save that makes it needless, if there is one.
   std::optional<DatasetId> heir_of(const SavePoint& fallback) const {
     const Protection wanted = wanted_of(fallback);
@@ -263,6 +267,21 @@ void tend_fallbacks(Cluster& cluster, Job& job) {
     note_protection(cluster, job, point.save, point.protection);
   drop_needless_fallbacks(cluster, job);
   watch_room(cluster, job);
+}
+
+std::optional<JobId> relies_on_fallbacks_of(const Cluster& cluster, const Job& job) {
+  const Scales scales(cluster, job);
+  for (const Job* branch : users_jobs(cluster)) {
+    const std::optional<DatasetId>& start = branch->spec().start;
+    if (branch->deleted || branch == &job || !start || start->job != job.id ||
+        !may_begin_at(branch->next, *start))
+      continue;
+    for (const SavePoint& fallback : job.progress().fallbacks)
+      if (fallback.row.step < start->step &&
+          !scales.is_as_safe(find(cluster.datasets, *start), fallback))
+        return branch->id;
+  }
+  return std::nullopt;
 }
 
 bool keeps_up_what_is_asked(const Cluster& cluster, const Worker& worker, const Protection& best) {

@@ -24,6 +24,9 @@ void make_room_for_saves(Cluster& cluster, Job& job);
 // Lets go of what has become needless. To be called every second or so.
 void tend_fallbacks(Cluster& cluster, Job& job);
 
+// Another job that may have to begin at a save of this one, for whose sake it keeps a fallback.
+std::optional<JobId> relies_on_fallbacks_of(const Cluster& cluster, const Job& job);
+
 // Whether some save has been safer than the other listed workers could make the next. It could give
 // way to a weaker one if this worker left the list. `best` is `most_that_is_asked`.
 bool keeps_up_what_is_asked(const Cluster& cluster, const Worker& worker, const Protection& best);

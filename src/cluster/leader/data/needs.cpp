@@ -33,6 +33,28 @@ bool lacks_a_shard(const Cluster& cluster, const Dataset& dataset) {
   });
 }
 
+// Until a new leader has heard the named holders or given them up, it only presumes their copies.
+bool is_surely_safe(const Cluster& cluster, const Dataset& dataset) {
+  const Index wanted =
+      std::clamp<Index>(std::ssize(cluster.storage) - 1, 0, kFullProtection.workers);
+  const auto is_presumed = [&](const NodeName& name) {
+    const Worker* const holder = find(cluster.workers, name);
+    return holder != nullptr && !holder->heard && !holder->record.down;
+  };
+  return dataset.protection && dataset.protection->workers >= wanted &&
+         std::ranges::none_of(dataset.nodes.names(), is_presumed);
+}
+
+// The files that a drain has left behind are only a last resort, or each crash would make drained
+// workers needed again. Those that are about to go, or that the records know nothing of, as after a
+// restore, are not let go so lightly.
+bool may_need_strays(const Cluster& cluster, const Dataset& dataset, const Worker& worker) {
+  if (dataset.deleted || !may_have_files(dataset, worker)) return false;
+  if (worker.up() && (worker.is_doomed() || !dataset.next.copies.is_former_holder(worker.name())))
+    return dataset.durable && !is_surely_safe(cluster, dataset);
+  return lacks_a_shard(cluster, dataset);
+}
+
 }  // namespace
 
 Protection most_that_is_asked(const Cluster& cluster, const Worker* absent) {
@@ -71,8 +93,17 @@ bool needs_worker(const Cluster& cluster, const Dataset& dataset, const Worker& 
   };
   if (dataset.repairs.empty() && holds_only_lost_slabs(cluster, dataset, node)) return false;
   return dataset.nodes.contains(node) || std::ranges::any_of(dataset.repairs, is_sent) ||
-         !shards_on(dataset, node).empty() ||
-         (!dataset.deleted && may_have_files(dataset, worker) && lacks_a_shard(cluster, dataset));
+         !shards_on(dataset, node).empty() || may_need_strays(cluster, dataset, worker);
+}
+
+std::optional<DatasetId> needed_without_manifest(const Cluster& cluster, const Worker& worker) {
+  for (const DatasetId& id : worker.unlisted) {
+    const bool* const is_given_up = find(cluster.lost_datasets, id);
+    if (!cluster.datasets.contains(id) &&
+        (is_given_up != nullptr ? !*is_given_up : may_hold_missing_records(cluster, id)))
+      return id;
+  }
+  return std::nullopt;
 }
 
 }  // namespace millrace::leader

@@ -31,7 +31,10 @@ class Needs {
 };
 
 // Whether the worker has a copy that counts, or is being sent one, or may have files that could
-// help to make the dataset whole.
+// help to make the dataset whole or safe.
 bool needs_worker(const Cluster& cluster, const Dataset& dataset, const Worker& worker);
+
+// A dataset of which the worker has files that may yet be wanted, though it has no manifest.
+std::optional<DatasetId> needed_without_manifest(const Cluster& cluster, const Worker& worker);
 
 }  // namespace millrace::leader

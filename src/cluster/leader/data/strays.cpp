@@ -63,7 +63,13 @@ Placement with_strays(const Dataset& dataset, Rank rank, const Holdings& holding
     for (const auto& [node, kind] : *listed)
       if (copy_on(holdings.named, node) != kind && sites.contains(node) && may_hold(node))
         copies.emplace_back(node, kind);
-  return assemble(copies, sites);
+  // Copies on a disk that is about to go count for nothing, unless they are the last resort.
+  Sites own;
+  for (const auto& [node, kind] : copies) {
+    Site& site = own[node] = sites.at(node);
+    site.is_doomed = site.is_doomed && !may_hold(node);
+  }
+  return assemble(copies, own);
 }
 
 void pass_over_stray(const Cluster& cluster, Dataset& dataset, const ShardCopy& copy,

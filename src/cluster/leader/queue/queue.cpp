@@ -73,7 +73,9 @@ void keep_waiting(Cluster& cluster, Job& job, bool is_blocked, const std::string
 // A rebuild has the standing of the job that waits for it.
 bool stands_as_displaced(const Cluster& cluster, const Job& job) {
   const Job* const served = find(cluster.jobs, job.shown_id());
-  return is_displaced(job) || (served != nullptr && served->waiting() && is_displaced(*served));
+  return is_displaced(job) ||
+         (served != nullptr && !served->run && (served->waiting() || served->life().is_pausing()) &&
+          is_displaced(*served));
 }
 
 Workers idle_for(const Round& round, const Job& job, bool is_head) {
@@ -179,9 +181,10 @@ void serve_queue(Round& round) {
     }
     keep_waiting(round.cluster, job, is_displaced(job), reason_to_wait(round, job, open, least));
     if (head != nullptr) continue;
-    head = &job;
     std::optional<Index> stopped = make_way(round, job, least, open, owes);
     if (!stopped) stopped = take_back_growth(round, job, least, open, owes);
+    // Users do not see a rebuild in the queue, and it may have to wait until its own job ends.
+    if (stopped || !job.is_rebuild()) head = &job;
     if (stopped > 0) mark_overtaken(round.cluster, job);
     if (stopped) round.free.clear();
   }

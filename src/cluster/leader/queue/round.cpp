@@ -249,6 +249,7 @@ void Round::start(Job& job, const Crew& crew, std::span<Job* const> ahead) {
 void Round::hold_back_spares() {
   for (auto& [id, job] : cluster.jobs) {
     if (!job.next.attempt || !job.life().has_workers()) continue;
+    if (job.loss.of_last_save_since) continue;  // its rebuild needs them first
     const auto is_at_risk = [&](const Worker* worker) {
       return worker == nullptr || !is_responsive(cluster, *worker);
     };

@@ -342,6 +342,11 @@ void take_rebuilt(Cluster& cluster, Job& rebuild, std::vector<DatasetRecord> mad
 bool may_be_made_again(const Cluster& cluster, const DatasetId& id) {
   const Job* const job = find(cluster.jobs, id.job);
   if (job == nullptr) return false;
+  if (const Dataset* const dataset = find(cluster.datasets, id);
+      dataset != nullptr &&
+      (!dataset->moved.empty() ||
+       (is_unreadable(*dataset) && !unseen_holders(cluster, *dataset).unchecked.empty())))
+    return true;
   if (id.kind == DatasetKind::records && job->splitting_until > cluster.now) return true;
   return (!job->loss.since || job->loss.is_worth_waiting_for) &&
          std::ranges::count(recoverable_datasets_of(cluster, *job), id, &Dataset::id) > 0;

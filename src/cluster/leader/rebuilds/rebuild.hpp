@@ -20,8 +20,8 @@ void take_rebuilt(Cluster& cluster, Job& rebuild, std::vector<DatasetRecord> mad
 // What can be done about a save that cannot be read, to add to a sentence. It may be empty.
 std::string prospect_of(const Cluster& cluster, const DatasetId& save);
 
-// Whether a rebuild, a fetch or a split is about to give that dataset back, if it is lost. The
-// leader need not have noticed the loss yet.
+// Whether a rebuild, a fetch, a split or a repair is about to give that dataset back, if it is
+// lost. The leader need not have noticed the loss yet.
 bool may_be_made_again(const Cluster& cluster, const DatasetId& id);
 
 }  // namespace millrace::leader

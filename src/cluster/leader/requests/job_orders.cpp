@@ -5,6 +5,7 @@
 #include "cluster/leader/crews/shown_steps.hpp"
 #include "cluster/leader/crews/staffing.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/losses.hpp"
@@ -76,6 +77,12 @@ void cancel(Cluster& cluster, Job& job, const Request& request) {
 void erase(Cluster& cluster, Job& job, const Request& request) {
   if (job.life().is_active() || job.life().is_pausing() || !job.has_let_go())
     fail<BadInput>("job {} has not stopped; cancel it first", job.id);
+  if (const std::optional<JobId> branch = relies_on_fallbacks_of(cluster, job))
+    fail<BadInput>(
+        "job {1} starts from a save of job {0} that is not fully protected, and only job {0} could "
+        "compute that again; bring back or remove the workers that are away, or delete job {1} "
+        "first",
+        job.id, *branch);
   add_mark(cluster.ledger.deletions, mark_by_id(request));
   add_mark(cluster.ledger.submissions, job.spec().request_mark);
   give_up_lost(cluster, job.id, [](const DatasetId&) { return true; });
@@ -191,7 +198,8 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
 
   if (job.run) {
     const Index ranks = std::ssize(job.members());
-    if (solver_must_know || ranks > job.spec().wanted || ranks < job.spec().fewest)
+    if (solver_must_know || ranks > job.spec().wanted ||
+        job.next.attempt->machines() < job.spec().fewest)
       stop_at_save(cluster, job, Stop::restart, "its settings were changed");
   } else if (is_complete(cluster, job)) {
     halt(cluster, job, Phase::finished, reason_for_finish(job));

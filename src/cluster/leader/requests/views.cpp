@@ -134,12 +134,10 @@ std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
   const auto& fallbacks = record.progress.fallbacks;
   if (!job.loss.warning.empty())
     warnings.push_back(job.loss.warning);
-  else if (const auto kept =
-               std::ranges::find_if(fallbacks, [](auto& point) { return point.save.has_value(); });
-           kept != fallbacks.end())
+  else if (!fallbacks.empty())
     warnings.push_back(fmt::format(
         "what was saved up to step {} is not all fully protected, so {} is kept meanwhile",
-        record.progress.saved(), name_of(*kept)));
+        record.progress.saved(), name_of(fallbacks.front())));
   if (record.progress.life.is_live() &&
       record.attempt->machines() < record.spec->wanted - record.spec->left_over)
     warnings.push_back(fmt::format("it has {} of the {} workers that it wants",
