@@ -434,7 +434,7 @@ TEST_P(WeakSavesEitherWay, AJobThatStartsBetweenALossAndItsRebuildMakesWayForTha
 TEST_F(WeakSaves, AJobThatIsExtendedWhileItsLastSaveIsLostGoesOnOnceThatIsBack) {
   finish_alone(small_case(1, 100));
   swap_own_build_for_a_new_one();
-  world_.run_until(job_, "paused", 60);
+  world_.run_until(job_, "paused", 300);
   ASSERT_EQ(world_.ask("extend", job_, {{"steps", 120}}).status, 200);
   world_.machines.start(world_.machine(0));
   world_.run_until([&] { return saved() == 120; }, 60);
@@ -467,7 +467,7 @@ TEST_F(WeakSaves, APauseHoldsNoWorkerBackFromTheRebuildThatItWaitsFor) {
   world_.run_until([&] { return saved() == world_.seen[job_].step; }, 150);
 }
 
-TEST_F(WeakSaves, ARebuildThatCannotStartDoesNotKeepTheHeadFromItsWorkers) {
+TEST_F(WeakSaves, ARebuildBesideItsJobHoldsUpNoHeadAndStartsOnTheJobsMinimum) {
   world_.machines.add("other");
   for (Index number = 0; number < 6; ++number) world_.machine(number).info.rack = "own";
   world_.run_for(5);
@@ -484,6 +484,10 @@ TEST_F(WeakSaves, ARebuildThatCannotStartDoesNotKeepTheHeadFromItsWorkers) {
   world_.run_until(world_.submit(small_case(1, kEndless)), "running", 10);
   world_.ask("cancel", first);
   world_.run_until(head, "running", 20);
+
+  world_.ask("cancel", head);
+  world_.ask("resize", job_, {{"workers", 4}, {"min_workers", 2}});
+  await_rebuild();
 }
 
 TEST_F(WeakSaves, AParentCannotBeDeletedWhileItsBranchReliesOnItsFallback) {

@@ -4,6 +4,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/save_points.hpp"
+#include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/state/events.hpp"
@@ -123,6 +124,11 @@ void note_protection(Cluster& cluster, const Job& job, const std::optional<Datas
   if (dataset == nullptr || !dataset->protection || !had || *had >= *dataset->protection) return;
   had = strongest(*had, *dataset->protection);
   cluster.touch(job.id);
+}
+
+bool may_be_read_again(const Cluster& cluster, const Job& job, const SavePoint& point) {
+  const Dataset* const dataset = dataset_of(cluster, job, point);
+  return dataset != nullptr ? may_return(cluster, *dataset) : !point.save && !job.spec().start;
 }
 
 bool is_held(const Cluster& cluster, const Dataset& dataset) {
@@ -277,7 +283,7 @@ std::optional<JobId> relies_on_fallbacks_of(const Cluster& cluster, const Job& j
         !may_begin_at(branch->next, *start))
       continue;
     for (const SavePoint& fallback : job.progress().fallbacks)
-      if (fallback.row.step < start->step &&
+      if (fallback.row.step < start->step && may_be_read_again(cluster, job, fallback) &&
           !scales.is_as_safe(find(cluster.datasets, *start), fallback))
         return branch->id;
   }

@@ -1,6 +1,7 @@
 #include "cluster/leader/data/strays.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/machines/health.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -52,6 +53,12 @@ UnseenHolders unseen_holders(const Cluster& cluster, const Dataset& dataset) {
       unseen.unchecked.insert(name);
   }
   return unseen;
+}
+
+bool may_return(const Cluster& cluster, const Dataset& dataset) {
+  const auto [down, unchecked] = unseen_holders(cluster, dataset);
+  return !down.empty() || !unchecked.empty() ||
+         protection_on(dataset.next, listed_nodes(cluster)).workers >= 0;
 }
 
 Placement with_strays(const Dataset& dataset, Rank rank, const Holdings& holdings,

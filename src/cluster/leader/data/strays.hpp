@@ -19,6 +19,8 @@ struct UnseenHolders {
   std::set<NodeName> unchecked;
 };
 UnseenHolders unseen_holders(const Cluster& cluster, const Dataset& dataset);
+// Whether it may be whole once all the listed workers are up.
+bool may_return(const Cluster& cluster, const Dataset& dataset);
 
 // The best placement of the shard's sound copies and the listed strays, on nodes that `may_hold`.
 Placement with_strays(const Dataset& dataset, Rank rank, const Holdings& holdings,

@@ -160,7 +160,7 @@ void serve_queue(Round& round) {
     }
     // Machines often return together, so those that are first should not fix a smaller layout.
     if (capacity < full_count(job) && !has_settled(round)) continue;
-    const bool takes_fewer = stands_as_displaced(round.cluster, job) && has_settled(round);
+    const bool takes_fewer = (is_displaced(job) || job.is_rebuild()) && has_settled(round);
     const Index least = takes_fewer
                             ? job.spec().fewest
                             : std::min(capacity, std::max(round.not_full, job.spec().fewest));

@@ -30,12 +30,6 @@ std::optional<SavePoint> checkpoint_of(const Job* rebuild) {
   return rebuild->progress().last_save();
 }
 
-bool may_return(const Cluster& cluster, const Dataset& dataset) {
-  const auto [down, unchecked] = unseen_holders(cluster, dataset);
-  return !down.empty() || !unchecked.empty() ||
-         protection_on(dataset.next, listed_nodes(cluster)).workers >= 0;
-}
-
 bool has_waited_enough(const Cluster& cluster, const Job& job, const Datasets& lost,
                        const Plan& plan) {
   const Loss& loss = job.loss;
