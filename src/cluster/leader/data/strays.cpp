@@ -1,6 +1,7 @@
 #include "cluster/leader/data/strays.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/machines/health.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -54,6 +55,12 @@ UnseenHolders unseen_holders(const Cluster& cluster, const Dataset& dataset) {
   return unseen;
 }
 
+bool may_return(const Cluster& cluster, const Dataset& dataset) {
+  const auto [down, unchecked] = unseen_holders(cluster, dataset);
+  return !down.empty() || !unchecked.empty() ||
+         protection_on(dataset.next, listed_nodes(cluster)).workers >= 0;
+}
+
 Placement with_strays(const Dataset& dataset, Rank rank, const Holdings& holdings,
                       const Sites& sites, const std::function<bool(const NodeName&)>& may_hold) {
   std::vector<std::pair<NodeName, CopyKind>> copies;
@@ -63,7 +70,13 @@ Placement with_strays(const Dataset& dataset, Rank rank, const Holdings& holding
     for (const auto& [node, kind] : *listed)
       if (copy_on(holdings.named, node) != kind && sites.contains(node) && may_hold(node))
         copies.emplace_back(node, kind);
-  return assemble(copies, sites);
+  // Copies on a disk that is about to go count for nothing, unless they are the last resort.
+  Sites own;
+  for (const auto& [node, kind] : copies) {
+    Site& site = own[node] = sites.at(node);
+    site.is_doomed = site.is_doomed && !may_hold(node);
+  }
+  return assemble(copies, own);
 }
 
 void pass_over_stray(const Cluster& cluster, Dataset& dataset, const ShardCopy& copy,
