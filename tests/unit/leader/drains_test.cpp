@@ -1,5 +1,6 @@
 // A worker that is shown as drained can be turned off.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "leader/couriers.hpp"
 #include "leader/running_job.hpp"
@@ -86,6 +87,17 @@ TEST(Drains, AWorkerThatARepairIsAboutToWriteToNeverGoesBackToDraining) {
       else
         ASSERT_FALSE(shown.contains(number));
   EXPECT_EQ(shown.size(), 3);
+}
+
+// Expected to fail. Replaced copies stay as a last resort, until their dataset goes.
+TEST(Drains, KnownIssueTheyFreeTheRoomOfTheCopiesThatWereMoved) {
+  World world(12, 1);
+  world.run_until(world.submit(small_case(1, 10)), "finished", 30);
+  world.ask("drain", "w0000");
+  world.run_until([&] { return state_of(world, 0) == "drained"; }, 30);
+  world.run_for(60);
+  const std::size_t files = world.machine(0).disk.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(files, 0), "files");
 }
 
 struct DrainsAndUploads : testing::Test {
