@@ -38,4 +38,4 @@ def test_no_copy_of_a_setting_changes_unseen(value, tmp_path):
     # A copy that is in use at that instant is not checked. One that rests unchecked gets through
     # each time that it is struck.
     for seed, outcome in enumerate(outcomes, 1):
-        assert outcome != "wrong" or strike(seed, 3) != ["wrong"] * 3, outcomes
+        assert outcome != "wrong" or strike(seed, 1) != ["wrong"], outcomes
