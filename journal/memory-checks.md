@@ -124,3 +124,8 @@ The solve's waiting faces and amplitudes, and the halos that several threads hol
 | 0.1 million | Mixed | 24 MB | 200 | 146 | 54 | 0 | **0** |
 | 4.1 million | Double | 573 MB | 131 | 75 | 56 | 0 | **0** |
 | 4.1 million | Mixed | 334 MB | 200 | 122 | 77 | 0 | **1** |
+
+## With two threads, a box and a local average
+
+After [copies gained their checks](bugs/flip-in-the-viscosity-gets-through.md), `small.toml` was run for 45 steps on 48 cells each way, with `--threads 2`.
+Of 81 flips in double, 18 were caught, and of 52 in mixed precision, 8. The rest had no effect. None of 216 flips in the copies of six settings got through.

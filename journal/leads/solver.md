@@ -24,3 +24,5 @@
 | A pulsation of period 0.5 over ground left the drag 4 to 5% of its peak out | It was 3.8% here, against a quarter of the step. [The limit for sudden changes](../bugs/gust-blows-through-the-ground.md) leaves 1.2% |
 | Dissipation over random ground was 2.3% low | Not reproduced. On 32 x 24 x 16 cells, over three time units of one flow, it was 0.21% below that at a sixth of the step. The limit on seepage halves that step, and leaves 0.08% |
 | Flips in a plane's position, an average's period and a spectrum's weight got through | [Fixed](../bugs/flip-in-the-viscosity-gets-through.md) |
+| In double, flatness differed between layouts by up to 3e-3 | Not reproduced. Over 100 steps on 32 x 96 x 32 cells, from both turbulent starts, one and two workers agreed within 3e-10 |
+| At the default step a scalar's rms was 1.9% out, and a turbine's `ww` budget on the moving grid 2 to 4% | Not looked into |
