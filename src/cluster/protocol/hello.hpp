@@ -21,7 +21,7 @@ struct HelloAnswer {
 };
 HelloAnswer answer_hello(ByteView hello);
 
-// Why the worker must end, if a coordinator's answer means that it must.
+// Why the worker cannot work with the coordinator that gave this answer, if it cannot.
 std::optional<std::string> refusal_in(ByteView answer);
 
 }  // namespace millrace::inline protocol

@@ -80,6 +80,7 @@ void LeaderLine::lose_leader() {
 void LeaderLine::send(Heartbeat heartbeat) {
   const double now = monotonic_seconds();
   if (leader_ != nullptr && leader_->silence(now) > kSearchAfterPeriods * period()) lose_leader();
+  if (leader_ == nullptr && heartbeat.ranks.empty()) require_same_protocol();
   searches_ = leader_ == nullptr ? searches_ + 1 : 0;
   heartbeat.testimony = witness_.testimony();
   if (leader_ == nullptr)
@@ -108,6 +109,7 @@ void LeaderLine::send_by_relay(double now, Heartbeat heartbeat) {
 void LeaderLine::send_directly(double now, Heartbeat heartbeat) {
   for (Coordinator& coordinator : coordinators_) {
     if (leader_ != nullptr && leader_ != &coordinator) continue;
+    if (now < coordinator.shunned_until) continue;
     const double delay = std::max(2 * backlog_, coordinator.has_said_hello ? 0 : kQueueSeconds);
     if (coordinator.silence(now) > kReconnectAfterSeconds + delay) disconnect(coordinator);
     if (!coordinator.link) connect(coordinator);
@@ -151,17 +153,10 @@ void LeaderLine::connect(Coordinator& coordinator) {
     });
   };
   auto on_frame = [=, this, &coordinator, is_first = true](const Bytes& frame) mutable {
-    CoordinatorReply reply;
-    if (!std::exchange(is_first, false))
-      reply = unflatten<CoordinatorReply>(frame);
-    else if (const std::optional<std::string> refusal = refusal_in(frame))
-      reply.refusal = *refusal;
-    else
-      return if_current([&coordinator] {
-        coordinator.has_said_hello = true;
-        if (coordinator.unanswered_since) coordinator.unanswered_since = monotonic_seconds();
-      });
-    if_current([this, &coordinator, reply = std::move(reply)]() mutable {
+    if (std::exchange(is_first, false))
+      return if_current(
+          [this, &coordinator, mismatch = refusal_in(frame)] { on_hello(coordinator, mismatch); });
+    if_current([this, &coordinator, reply = unflatten<CoordinatorReply>(frame)]() mutable {
       on_reply(coordinator, std::move(reply));
     });
   };
@@ -188,6 +183,24 @@ void LeaderLine::disconnect(Coordinator& coordinator) {
   coordinator.unanswered_since.reset();
   coordinator.inventory.reset();
   if (leader_ == &coordinator) lose_leader();
+}
+
+void LeaderLine::on_hello(Coordinator& coordinator, const std::optional<std::string>& mismatch) {
+  const bool is_news = std::exchange(coordinator.mismatch, mismatch) != mismatch;
+  if (mismatch) {
+    if (is_news) spdlog::warn("passing over {}: {}", coordinator.address.text(), *mismatch);
+    coordinator.shunned_until = monotonic_seconds() + kHeartbeatSeconds;
+    return disconnect(coordinator);
+  }
+  coordinator.has_said_hello = true;
+  if (coordinator.unanswered_since) coordinator.unanswered_since = monotonic_seconds();
+}
+
+void LeaderLine::require_same_protocol() const {
+  std::size_t refusals = 0;
+  for (const Coordinator& coordinator : coordinators_)
+    if (coordinator.mismatch && ++refusals > coordinators_.size() / 2)
+      fail<BadInput>("{}", *coordinator.mismatch);
 }
 
 void LeaderLine::on_reply(Coordinator& coordinator, CoordinatorReply reply) {

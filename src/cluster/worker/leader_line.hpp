@@ -50,7 +50,8 @@ class LeaderLine {
 
   // Seconds until the next heartbeat should go.
   double delay(bool has_news) const;
-  // Adds the testimony, and leaves out an inventory that the leader has.
+  // Adds the testimony, and leaves out an inventory that the leader has. Throws BadInput if most
+  // coordinators speak another protocol, unless the worker has a job's unsaved steps to lose.
   void send(Heartbeat heartbeat);
 
  private:
@@ -66,6 +67,8 @@ class LeaderLine {
     double inventory_at = 0;
     Index session = 0;  // of the last heartbeat that it was sent
     bool has_refused_key = false;
+    std::optional<std::string> mismatch;  // of protocols, by its last hello
+    double shunned_until = 0;             // for that reason
 
     double silence(double now) const { return now - unanswered_since.value_or(now); }
   };
@@ -76,6 +79,8 @@ class LeaderLine {
   void send_by_relay(double now, Heartbeat heartbeat);
   void send_directly(double now, Heartbeat heartbeat);
   void lose_leader();
+  void on_hello(Coordinator& coordinator, const std::optional<std::string>& mismatch);
+  void require_same_protocol() const;
   void on_reply(Coordinator& coordinator, CoordinatorReply reply);
   void on_bulletin(Bulletin bulletin);
   double period() const { return node_.common().heartbeat_seconds; }

@@ -18,12 +18,13 @@ class LeaderLineTest : public testing::Test {
         [this] {
           inbox.run(Seconds(0.01));
           line.tend();
-          if (line.delay(false) <= 0) line.send({.inventory = inventory});
+          if (line.delay(false) <= 0) line.send({.ranks = ranks, .inventory = inventory});
         },
         condition);
   }
 
   std::array<StandInCoordinator, 2> coordinators;
+  std::vector<AttemptReport> ranks;
   std::vector<DatasetId> inventory;
   std::vector<Index> terms;  // of all orders obeyed
   Inbox inbox;
@@ -44,6 +45,22 @@ TEST_F(LeaderLineTest, LeavesASilentLeaderForItsSuccessorWithoutClosingTheLink) 
   coordinators[1].lead(2);
   ASSERT_TRUE(beat_until([&] { return line.term() == 2; }));
   EXPECT_EQ(coordinators[0].closed_links, 0);
+}
+
+TEST_F(LeaderLineTest, PassesOverACoordinatorOfAnotherProtocol) {
+  coordinators[0].is_outdated = true;
+  ASSERT_TRUE(beat_until([&] { return coordinators[0].opened_links > 1; }));
+  coordinators[1].lead(1);
+  EXPECT_TRUE(beat_until([&] { return line.term() == 1; }));
+}
+
+TEST_F(LeaderLineTest, EndsIfMostSpeakAnotherProtocolButNotWhileItComputes) {
+  ranks.emplace_back();
+  for (StandInCoordinator& coordinator : coordinators) coordinator.is_outdated = true;
+  ASSERT_TRUE(beat_until(
+      [&] { return coordinators[0].opened_links > 1 && coordinators[1].opened_links > 1; }));
+  ranks.clear();
+  EXPECT_THROW(beat_until([] { return false; }), BadInput);
 }
 
 TEST_F(LeaderLineTest, AMajorityWithoutALeaderIsAQuorumAndAMinorityIsNot) {

@@ -36,8 +36,9 @@ class StandInCoordinator {
       link->start({.on_frame =
                        [this, link, feed = Feed(), is_first = true](const Bytes& frame) mutable {
                          if (std::exchange(is_first, false))
-                           return link->send(answer_hello(frame).frame);
-                         hear(*link, feed, unflatten<Summary>(frame));
+                           return link->send(is_outdated ? encode(Json{{"protocol", 1}})
+                                                         : answer_hello(frame).frame);
+                         if (!is_outdated) hear(*link, feed, unflatten<Summary>(frame));
                        },
                    .on_close = [this](const std::string& /*why*/) { ++closed_links; }});
     });
@@ -52,6 +53,7 @@ class StandInCoordinator {
   }
 
   Address address{"127.0.0.1", 0};
+  std::atomic<bool> is_outdated = false;
   std::atomic<int> opened_links = 0;
   std::atomic<int> closed_links = 0;
   std::atomic<int> heartbeats = 0;
