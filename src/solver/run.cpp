@@ -18,8 +18,10 @@
 namespace millrace::inline solver {
 namespace {
 
-// The worker keeps each row until the leader has it: about 10 MB at this limit.
+// The worker keeps each row until the leader has it. At these limits plain rows take about 15 MB,
+// and those of a wind farm, whose columns have their names, about 250 MB.
 constexpr Index kMostUnloggedRows = 100'000;
+constexpr Index kMostUnloggedValues = 2'500'000;
 constexpr Seconds kRetryAfter{1};
 constexpr Seconds kLookAgainAfter{0.02};
 // A flow is measured during the next step, and a rank may check what went into that as late as the
@@ -149,8 +151,9 @@ void Run::report_progress() {
   meter_->report(status());
   worker_.send();
   if (!leads()) return;
+  const Index most = std::min(kMostUnloggedRows, kMostUnloggedValues / worker_.rows().columns());
   worker_.await_directive([&](const Directive& directive) {
-    return status().step - std::max(directive.logged, first_step_) < kMostUnloggedRows;
+    return status().step - std::max(directive.logged, first_step_) < most;
   });
 }
 

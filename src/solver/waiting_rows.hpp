@@ -10,7 +10,11 @@ namespace millrace::inline solver {
 
 class WaitingRows {
  public:
-  void add(Row row) { rows_.push_back({row.hash(), std::move(row)}); }
+  void add(Row row) {
+    columns_ = row.columns();
+    rows_.push_back({row.hash(), std::move(row)});
+  }
+  Index columns() const { return columns_; }  // of the last that was added
   // Once every rank has checked all that went into them.
   void release_until(Step step) { released_ = std::max(released_, step); }
 
@@ -26,6 +30,7 @@ class WaitingRows {
 
   std::deque<Waiting> rows_;
   Step released_;
+  Index columns_ = std::ssize(kRowColumns);
 };
 
 }  // namespace millrace::inline solver

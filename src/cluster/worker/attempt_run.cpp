@@ -9,6 +9,9 @@ namespace millrace::inline worker {
 namespace {
 
 constexpr Index kRowsPerHeartbeat = 2000;
+// Fewer than one commit takes. The next rows follow only once these are stored, so a job with a
+// backlog holds up the leader's other records for one commit at most.
+constexpr Index kValuesPerHeartbeat = 50'000;
 constexpr double kRetrySeconds = 1;
 // A parked solver that takes longer to answer may be stuck, and a new process takes its place.
 constexpr double kWakingSeconds = 3;
@@ -19,6 +22,12 @@ constexpr double kIdleAfterSeconds = 1;
 Index guess_shard_bytes(const Assignment& assignment) {
   return saved_bytes_per_point(assignment.settings) *
          assignment.layout.block(assignment.rank, assignment.settings.grid).size();
+}
+
+Index rows_for_a_heartbeat(const std::deque<Row>& rows) {
+  if (rows.empty()) return 0;
+  return std::min(std::ssize(rows), std::clamp<Index>(kValuesPerHeartbeat / rows.front().columns(),
+                                                      1, kRowsPerHeartbeat));
 }
 
 bool is_running(SolverPhase phase) {
@@ -66,7 +75,7 @@ std::unique_ptr<SolverChild> AttemptRun::park() {
 void AttemptRun::obey(const Duty& duty) {
   if (duty.directive.saved > directive_.saved && status_.phase == SolverPhase::stepping)
     parts_.keeper.expect_shard(shard_bytes_);
-  if (duty.directive.logged > directive_.logged && std::ssize(rows_) > kRowsPerHeartbeat)
+  if (duty.directive.logged > directive_.logged && std::ssize(rows_) > rows_for_a_heartbeat(rows_))
     parts_.has_news = true;
   directive_ = duty.directive;
   directory_ = duty.directory;
@@ -120,7 +129,7 @@ AttemptReport AttemptRun::report() const {
                        .status = status_,
                        .notices = notices_,
                        .joined = joined_};
-  const Index rows = std::min(std::ssize(rows_), kRowsPerHeartbeat);
+  const Index rows = rows_for_a_heartbeat(rows_);
   report.rows.assign(rows_.begin(), rows_.begin() + rows);
   // News of a blow-up must not overtake the rows that lead up to it.
   if (rows < std::ssize(rows_) && status_.phase == SolverPhase::blown_up)

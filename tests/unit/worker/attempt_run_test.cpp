@@ -29,6 +29,11 @@ void play_solver(const SolverLaunch& launch, Link& worker) {
     if (id.job == "errs") update.status.alarm.emplace();
     for (Index step = 1; step <= kManyRows; ++step) update.rows.push_back({.step = Step(step)});
   }
+  if (id.job == "farm") {
+    Row row;
+    for (int turbine = 0; turbine < 400; ++turbine) row[std::to_string(turbine)] = 1;
+    for (row.step = Step(1); row.step.value <= 200; ++row.step) update.rows.push_back(row);
+  }
   if (id.job == "saves") {
     const DatasetId save{id.job, id.attempt, Step(10)};
     const std::vector<double> values(8, 1.0);
@@ -106,6 +111,17 @@ TEST_F(AttemptRunTest, RepeatsRowsUntilTheyAreLoggedAndTellsOfABlowUpOnlyWithThe
     obey();
   }
   EXPECT_EQ(duty.directive.logged.value, kManyRows);
+}
+
+TEST_F(AttemptRunTest, SendsNoMoreOfAFarmsRowsThanOneCommitTakes) {
+  start("farm");
+  ASSERT_TRUE(await([&] { return !report.rows.empty(); }));
+  while (!report.rows.empty()) {
+    EXPECT_LE(std::ssize(report.rows) * report.rows.front().columns(), 55'000);
+    duty.directive.logged = report.rows.back().step;
+    obey();
+  }
+  EXPECT_EQ(duty.directive.logged.value, 200);
 }
 
 TEST_F(AttemptRunTest, TellsOfWrongBitsAtOnceSinceTheLeaderTakesNoRowWithThem) {
