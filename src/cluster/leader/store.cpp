@@ -93,9 +93,17 @@ void outrun_stored_dates(Cluster& cluster) {
     if (date > cluster.steady_date()) cluster.clock_lag = date - cluster.date + kMarginSeconds;
   };
   for (const auto& [name, worker] : cluster.workers)
-    outrun(std::max(worker.record.restarted, worker.record.down_since));
-  for (const auto& [id, job] : cluster.jobs)
+    outrun(std::max({worker.record.restarted, worker.record.down_since, worker.record.slow_since,
+                     worker.record.measured}));
+  for (const auto& [id, job] : cluster.jobs) {
+    const Progress& progress = job.next.progress;
     if (job.next.attempt) outrun(job.next.attempt->began);
+    outrun(progress.ticket.asked.value_or(job.spec().submitted));
+    outrun(std::max(progress.ticket.overtaken.value_or(0), progress.shrank_at[1]));
+    for (const Generation& generation : progress.kept.generations) outrun(generation.began);
+  }
+  if (cluster.ledger.keep) outrun(cluster.ledger.keep->named);
+  outrun(cluster.ledger.scrubbed.date);
   for (const auto& [id, dataset] : cluster.datasets) outrun(dataset.next.checked);
 }
 

@@ -454,6 +454,16 @@ TEST_F(KeptCopies, ReadingAllDatasetsBackIsPacedToFitInARound) {
             24 * 60);
 }
 
+TEST_F(KeptCopies, AClockThatIsSetBackMakesNoMoreOfThem) {
+  world_.clock_offset -= 2 * 3600;
+  world_.replace_leader(0);
+  start();
+  await_copy_of(10);
+  const Index begun = record().begun;
+  world_.run_for(30);
+  EXPECT_LE(record().begun, begun + 1);
+}
+
 class KeptCopiesUnderFaults : public KeptCopies, public testing::WithParamInterface<int> {};
 
 TEST_P(KeptCopiesUnderFaults, TheJobEndsWholeWithTheBitsOfAnUnbrokenRun) {
