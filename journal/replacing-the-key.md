@@ -32,7 +32,8 @@ the keys to S3, since the records of every job that has a kept copy hold those.
 A link outlives its handshake, so each ends at its next frame once its key is dropped. A leader would then lose all its links at once. So callers
 end theirs a stage earlier, as they are told, at 300 workers a second. That figure is a guess: the largest trial had 75 workers.
 
-A coordinator that was left out could come to lead, and reach no worker. So it fetches the ring from any peer that has a later one, under their certificate.
+A coordinator that was left out could come to lead, and reach no worker. At first it fetched the ring from a peer. Now it
+[gets none, and does not lead](bugs/rekey-gives-the-new-key-to-a-node-that-is-left-out.md).
 
 ## Tried once, beside the tests
 
@@ -49,5 +50,4 @@ A second model ran these on real processes on one host. Each running job ended w
 
 ## Left
 
-Solvers' connections to each other last until their processes end, because a line that closes ends the attempt. They have no forward secrecy, so somebody
-with the old key and a recording of their opening can still read them. Whoever has joined as a worker gets the new key too.
+Solvers' connections [were mended later](bugs/solvers-keep-links-of-the-old-key.md). Whoever has joined as a worker gets the new key too.

@@ -10,10 +10,13 @@ constexpr Index kLargestRead = Index{512} << 10;
 }  // namespace
 
 Channel::Channel(Owner& owner, std::shared_ptr<MessagePool> pool, Socket socket,
-                 const Agreement& agreed)
+                 const Agreement& agreed, ClusterKey key)
     : owner_(&owner),
       pool_(std::move(pool)),
       socket_(std::move(socket)),
+      key_(std::move(key)),
+      told_{agreed.generation, agreed.generation},
+      heard_(told_),
       reader_(*this, FrameHeader::kSizes, kStagingBytes),
       receiving_(agreed.receiving),
       sending_(agreed.sending) {
@@ -22,9 +25,35 @@ Channel::Channel(Owner& owner, std::shared_ptr<MessagePool> pool, Socket socket,
 
 void Channel::send(Tag tag, Message message) {
   const std::lock_guard lock(mutex_);
+  seal_and_write(tag, std::move(message));
+}
+
+// With the mutex held.
+void Channel::seal_and_write(Tag tag, Message message) {
   const SealedHeader header = sending_.seal(tag.value, message.bytes());
   outgoing_.push(std::move(message), std::bit_cast<MessageLabel>(header));
   if (!blocked_) write();
+}
+
+void Channel::follow_key() {
+  const KeyRing ring = key_.ring();
+  const Index newest = ring.newest_generation();
+  const KeyNotice before =
+      std::exchange(told_, {newest, std::clamp(heard_.newest, told_.in_use, newest)});
+  if (told_ == before) return;
+  Message message = pool_->allocate(sizeof told_);
+  std::memcpy(message.bytes().data(), &told_, sizeof told_);
+  const std::lock_guard lock(mutex_);
+  seal_and_write(kKeepAlive, std::move(message));
+  if (told_.in_use != before.in_use) sending_.mix_in(bytes_of(ring.lasting_secret(told_.in_use)));
+}
+
+void Channel::take_key_notice(Message message) {
+  const Index before = heard_.in_use;
+  std::ranges::copy(message.bytes(), writable_bytes_of(std::span(&heard_, 1)).begin());
+  if (heard_.in_use != before)
+    receiving_.mix_in(bytes_of(key_.ring().lasting_secret(heard_.in_use)));
+  follow_key();
 }
 
 bool Channel::take_heard() {
@@ -109,7 +138,10 @@ std::span<std::uint8_t> Channel::begin_frame(Index size) {
 void Channel::end_frame(Index tag) {
   sealed_ = !sealed_;
   if (sealed_ ? tag != 0 : !receiving_.open(seal_, tag, incoming_.bytes())) throw DamagedMessage();
-  if (!sealed_ && owner_ != nullptr) owner_->on_message(Tag(tag), std::move(incoming_));
+  if (sealed_ || owner_ == nullptr) return;
+  if (Tag(tag) == kKeepAlive && incoming_.size() == sizeof(KeyNotice))
+    return take_key_notice(std::move(incoming_));
+  owner_->on_message(Tag(tag), std::move(incoming_));
 }
 
 }  // namespace millrace::inline messages

@@ -11,6 +11,9 @@
 
 namespace millrace::inline messages {
 
+// Mesh::new_tag never gives it. Such a message is empty, unless it is the channel's own.
+inline constexpr Tag kKeepAlive{0};
+
 // A sender writes to the socket itself, while the message is still in its cache. The switchboard's
 // thread writes only what the kernel had no room for, and does all the reading.
 class Channel final : public std::enable_shared_from_this<Channel>, private FrameReader::Receiver {
@@ -31,7 +34,8 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Fram
     ~Owner() = default;
   };
 
-  Channel(Owner& owner, std::shared_ptr<MessagePool> pool, Socket socket, const Agreement& agreed);
+  Channel(Owner& owner, std::shared_ptr<MessagePool> pool, Socket socket, const Agreement& agreed,
+          ClusterKey key);
 
   // These are for any thread.
   void send(Tag tag, Message message);
@@ -43,8 +47,21 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Fram
   // Whether any bytes have come, or gone, since the last call.
   bool take_heard();
   bool take_spoken() { return spoken_.exchange(false); }
+  // Once both ends have a newer key of the cluster, mixes that into the connection's secrets.
+  void follow_key();
+  // Whether the peer has yet to prove any key but one that has been dropped.
+  bool rests_on_dropped_key() const { return key_.has_dropped(heard_.in_use); }
 
  private:
+  // Generations of the cluster's key, at one end.
+  struct KeyNotice {
+    Index newest = 0;
+    Index in_use = 0;  // for the messages that follow
+    bool operator==(const KeyNotice&) const = default;
+  };
+
+  void seal_and_write(Tag tag, Message message);
+  void take_key_notice(Message message);
   void write();
   void resume_writing();
   void read();
@@ -55,6 +72,9 @@ class Channel final : public std::enable_shared_from_this<Channel>, private Fram
   Owner* owner_;  // null once closed
   std::shared_ptr<MessagePool> pool_;
   Socket socket_;
+  ClusterKey key_;
+  KeyNotice told_;
+  KeyNotice heard_;
   FrameReader reader_;
   MessageCipher receiving_;
   MessageSeal seal_;

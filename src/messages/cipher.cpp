@@ -69,6 +69,11 @@ MessageCipher::MessageCipher(const Secret& secret, Index bytes_per_key)
 
 MessageCipher::~MessageCipher() = default;
 
+void MessageCipher::mix_in(ByteView secret) {
+  state_->secret = keyed_digest(secret, state_->secret);
+  state_->next_key();
+}
+
 SealedHeader MessageCipher::seal(Index tag, std::span<std::uint8_t> contents) {
   SealedHeader header{.seal = {.size = std::ssize(contents), .sum = checksum(contents, tag)},
                       .of_message = FrameHeader(std::ssize(contents), tag)};

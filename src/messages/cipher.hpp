@@ -20,6 +20,8 @@ class MessageCipher {
   SealedHeader seal(Index tag, std::span<std::uint8_t> contents);
   // False if anything was changed on its way. The contents are then of no use.
   [[nodiscard]] bool open(MessageSeal seal, Index tag, std::span<std::uint8_t> contents);
+  // Later messages open only for an end that has mixed in the same `secret` at the same point.
+  void mix_in(ByteView secret);
 
  private:
   struct State;

@@ -1,8 +1,10 @@
 #include "messages/cluster_key.hpp"
 
+#include <algorithm>
 #include <atomic>
 #include <mutex>
 
+#include "base/error.hpp"
 #include "base/json.hpp"
 #include "messages/tls.hpp"
 
@@ -24,12 +26,14 @@ void to_json(Json& json, const KeyRing& value) {
           {"secrets", value.secrets},
           {"cluster", value.cluster},
           {"retired", value.retired}};
+  if (!value.left_out.empty()) json["left_out"] = value.left_out;
 }
 
 void from_json(const Json& json, KeyRing& value) {
   if (json.at("format") != kRingFormat) throw BadInput("node.key was written by a newer millrace");
   value = {json.at("stage"), json.at("secrets"), json.at("cluster"), json.at("retired")};
-  const Index newest = (value.stage + 3) / 4;
+  read_member(json, "left_out", value.left_out);
+  const Index newest = value.newest_generation();
   if (value.stage < 0 || std::ssize(value.secrets) != newest - value.oldest_generation() + 1)
     throw BadInput("node.key is damaged; copy it from another node");
 }
@@ -60,9 +64,20 @@ std::vector<std::string> KeyRing::secrets_for_records() const {
   return all;
 }
 
+std::string KeyRing::lasting_secret(Index generation) const {
+  return generation >= 0 && generation < std::ssize(retired)
+             ? retired[generation]
+             : secret_for_records(secret(generation));
+}
+
+bool KeyRing::leaves_out(const std::string& node) const {
+  return std::ranges::find(left_out, node) != left_out.end();
+}
+
 KeyRing KeyRing::next() const {
   KeyRing later = *this;
   ++later.stage;
+  if (later.is_settled()) later.left_out.clear();
   if (is_settled()) later.secrets.push_back(to_hex(random_bytes(32)));
   if (later.oldest_generation() > oldest_generation()) {
     later.retired.push_back(secret_for_records(secrets.front()));
@@ -96,7 +111,11 @@ bool ClusterKey::has_dropped(Index generation) const {
 
 void ClusterKey::advance_to(const KeyRing& ring) const {
   const std::lock_guard advancing(state_->advancing);
-  if (ring <= this->ring()) return;
+  const KeyRing own = this->ring();
+  // A solver has no key until its worker sends one.
+  if (ring.cluster != own.cluster && !own.secrets.front().empty())
+    fail<Refused>("that node.key is another cluster's");
+  if (ring <= own) return;
   if (!state_->file.empty()) {
     // Nodes may share the file, through a link too, and another may have been here first.
     const Path file = std::filesystem::weakly_canonical(state_->file);

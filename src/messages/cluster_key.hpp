@@ -23,6 +23,9 @@ struct KeyRing {
   // Names the cluster on its workers' disks. It is the checksum of key 0.
   std::uint64_t cluster = 0;
   std::vector<std::string> retired;  // the secrets for records of the keys that it has dropped
+  // The nodes that must not get the new key, until the ring is settled. Names are only ever
+  // appended, so that a ring with more of them is the later.
+  std::vector<std::string> left_out;
 
   // From the text of a node.key, which is key 0 alone until that is first replaced.
   static KeyRing parse(const std::string& text);
@@ -30,11 +33,15 @@ struct KeyRing {
 
   Index generation() const { return (stage + 2) / 4; }  // of the key that it calls with
   Index oldest_generation() const { return (stage + 1) / 4; }
+  Index newest_generation() const { return (stage + 3) / 4; }
+  bool leaves_out(const std::string& node) const;
   bool is_settled() const { return stage % 4 == 0; }
   // Throws AnotherKey unless it accepts that one.
   const std::string& secret(Index generation) const;
   // Derived from each key, to encrypt what is stored. The first is the one to encrypt with.
   std::vector<std::string> secrets_for_records() const;
+  // The one of that generation, even if its key has been dropped. Throws AnotherKey if it has none.
+  std::string lasting_secret(Index generation) const;
 
   // At the next stage. If this one is settled, that has a new key.
   KeyRing next() const;
@@ -57,7 +64,7 @@ class ClusterKey {
   // A connection that was opened with such a key must end.
   bool has_dropped(Index generation) const;
   // Does nothing unless `ring` is later than its own. Throws, and keeps its own, if the file cannot
-  // be written.
+  // be written, or if `ring` is another cluster's.
   void advance_to(const KeyRing& ring) const;
 
  private:

@@ -5,6 +5,9 @@
 //   answerer: nonce, HMAC(key, "answerer", all of the above)
 //   caller:   HMAC(key, "caller", the same)
 //
+// Each nonce is a fresh X25519 public key. The connection's secrets depend on what those two agree
+// on, so the cluster's key does not open a recording.
+//
 // Every part has a fixed size, so a stranger can make a node hold no more than this object.
 #pragma once
 
@@ -41,6 +44,7 @@ struct Agreement {
   Purpose purpose{};
   Secret sending{};
   Secret receiving{};
+  Index generation = 0;  // of the cluster's key
 };
 
 // Until done(): write all of output(), fill all of input(), and call advance().
@@ -60,7 +64,7 @@ class Handshake {
 
  private:
   enum class Stage { calling, proving, listening, answering, done };
-  using Nonce = std::array<std::uint8_t, 16>;
+  using Nonce = std::array<std::uint8_t, 32>;
   using Proof = Secret;
   struct Opening {
     std::array<char, 8> protocol;
@@ -84,6 +88,8 @@ class Handshake {
   Opening opening_{};
   Answer answer_{};
   Proof callers_proof_{};
+  Secret private_key_{};  // of its own nonce
+  Secret shared_{};
 };
 
 }  // namespace millrace::inline messages

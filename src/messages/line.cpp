@@ -8,8 +8,7 @@ namespace millrace::inline messages {
 namespace {
 
 constexpr Seconds kFirstRedial{0.01};
-// Mesh::new_tag never gives these.
-constexpr Tag kKeepAlive{0};
+// Mesh::new_tag never gives this.
 constexpr Tag kEpoch{1};
 
 }  // namespace
@@ -112,8 +111,8 @@ void Line::answer(Socket socket, const Agreement& agreed) {
 }
 
 void Line::open(Socket socket, const Agreement& agreed) {
-  channel_ =
-      std::make_shared<Channel>(static_cast<Owner&>(*this), pool_, std::move(socket), agreed);
+  channel_ = std::make_shared<Channel>(static_cast<Owner&>(*this), pool_, std::move(socket), agreed,
+                                       switchboard_.key());
   open_ = true;
   channel_->start();
   if (mesh_ != nullptr) announce();
@@ -138,6 +137,7 @@ void Line::flow_if_agreed() {
   for (auto& [tag, message] : held_) channel_->send(tag, std::move(message));
   held_.clear();
   flowing_ = true;
+  outdated_ticks_ = 0;  // a solver that was parked has only now been given the new key
 }
 
 void Line::on_message(Tag tag, Message message) {
@@ -177,8 +177,12 @@ void Line::tick() {
   }
   idle_ticks_ = channel_->take_spoken() ? 0 : idle_ticks_ + 1;
   if (idle_ticks_ >= times_.keep_alive_ticks) channel_->send(kKeepAlive, pool_->allocate(0));
+  channel_->follow_key();
+  outdated_ticks_ = channel_->rests_on_dropped_key() ? outdated_ticks_ + 1 : 0;
   if (silent_ticks_ >= times_.silence_ticks)
     fail(fmt::format("heard nothing from rank {} for {:g} s", peer_, silence), peer_);
+  else if (outdated_ticks_ >= times_.silence_ticks)
+    fail(fmt::format("rank {} does not have the new node.key", peer_), peer_);
 }
 
 }  // namespace millrace::inline messages

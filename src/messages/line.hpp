@@ -72,6 +72,7 @@ class Line final : public std::enable_shared_from_this<Line>, private Channel::O
   std::string last_failure_;
   Index silent_ticks_ = 0;
   Index idle_ticks_ = 0;
+  Index outdated_ticks_ = 0;  // for which the connection has rested on a dropped key
 
   std::shared_ptr<Channel> channel_;  // fixed while `flowing_`
   std::atomic<bool> flowing_{false};

@@ -43,6 +43,7 @@ class Switchboard {
 
   // Shared, because a socket must not outlive it.
   const std::shared_ptr<asio::io_context>& context() const { return context_; }
+  const ClusterKey& key() const { return key_; }
 
   // It waits for as long as the connection stays open.
   void call(const Address& address, const Purpose& purpose, OnCalled done);

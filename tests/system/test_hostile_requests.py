@@ -112,3 +112,11 @@ def test_a_storage_port_drops_a_caller_that_proves_nothing(start_cluster):
     host, port = start_cluster(1).nodes(role="worker")[0]["address"].split(":")
     with socket.create_connection((host, int(port)), timeout=45) as caller:
         assert caller.recv(1) == b""
+
+
+def test_a_folder_that_cannot_be_written_costs_no_token(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    ada = Api.leader(cluster, cluster.command("user", "add", "ada").stdout.strip())
+    (tmp_path / "ada" / "ca.pem" / "in-the-way").mkdir(parents=True)
+    assert cluster.command("user", "add", "ada", "--out", tmp_path / "ada", status=None).returncode
+    assert ada.get("/v1/user")[0] == 200

@@ -1,6 +1,7 @@
 """`cluster rekey` replaces node.key while jobs run, and no crash splits the cluster."""
 
 import contextlib
+import hashlib
 import json
 import os
 import shutil
@@ -9,6 +10,7 @@ import subprocess
 
 import pytest
 
+from api import Api
 from cluster import BINARY, Cluster, background, free_ports, holds_for, millrace, wait_until
 
 COORDINATORS = [f"coordinator-{number}" for number in (1, 2, 3)]
@@ -92,13 +94,15 @@ def test_a_leaked_node_key_is_replaced_while_a_job_runs_and_then_opens_nothing(m
     assert cluster.wait_for(job, lambda status: status["saved_step"] > step)["attempt"] == 1
 
     machines.start(follower)
-    wait_until(lambda: machines.stage(follower) == 4)
+    wait_until(lambda: "node.key" in cluster.nodes(name=follower)[0]["note"])
     machines.start(absent)
     wait_until(lambda: "node.key; copy it" in (machines.root / absent / "log").read_text())
     assert cluster.nodes(name=absent, state="down")
-    machines.crash(absent)
-    shutil.copy(machines.key(follower), machines.key(absent))
-    machines.start(absent)
+    machines.crash(absent, follower)
+    for name in absent, follower:
+        assert machines.stage(name) == 0
+        shutil.copy(machines.key(status["nodes"][0]), machines.key(name))
+    machines.start(absent, follower)
     machines.await_nodes()
 
     # The solver that is left was started with the old key, and must call its new peer.
@@ -140,3 +144,73 @@ def test_a_power_cut_at_each_stage_leaves_one_cluster_that_finishes_by_itself(
         assert json.loads(machines.key(name).read_text())["secrets"] == ring["secrets"][-1:]
     cluster.wait_for(job, lambda status: (status["protection"] or {}).get("workers") == 3)
     assert (cluster.export(job, tmp_path / "after") / "final.h5").read_bytes() == before
+
+
+def test_nodes_that_are_left_out_of_a_stalled_change_end_up_with_no_working_key(machines):
+    cluster = machines.cluster
+    os.killpg(machines.processes["d"].pid, signal.SIGSTOP)
+    assert Api.leader(cluster).post("/v1/rekey", {"generation": 1})[0] == 200
+    wait_until(lambda: machines.stage("c") == 1)
+    follower = cluster.nodes(leader=False)[0]["name"]
+    machines.crash("c", "d", follower)
+    machines.await_nodes()
+    with background("cluster", "rekey", "--without-absent", "--cluster", cluster.folder) as rekey:
+        wait_until(lambda: machines.stage("a") > 1)
+        machines.start("c", "d", follower)
+        assert rekey.wait(120) == 0
+    [secret] = json.loads(machines.key("a").read_text())["secrets"]
+    for name in "c", "d", follower:
+        assert secret not in machines.key(name).read_text()
+
+
+def test_the_next_leader_leaves_out_the_same_nodes_and_an_old_key_is_then_refused(machines):
+    machines.crash("d")
+    machines.await_nodes()
+    Api.leader(machines.cluster).post("/v1/rekey", {"generation": 1, "without": ["d"]})
+    wait_until(lambda: max(map(machines.stage, COORDINATORS)) > 0)
+    machines.crash(*COORDINATORS)
+    machines.start(*COORDINATORS, "d")
+    wait_until(lambda: min(map(machines.stage, COORDINATORS)) == 4)
+    assert machines.stage("d") == 0
+
+    # As after `cluster renew` on the first folder.
+    machines.crash("coordinator-1")
+    shutil.copy(machines.key("first"), machines.key("coordinator-1"))
+    machines.start("coordinator-1")
+    assert machines.processes["coordinator-1"].wait(60) == 2
+    del machines.processes["coordinator-1"]
+    assert "copy node.key from a worker" in (machines.root / "coordinator-1" / "log").read_text()
+
+
+def test_a_wrong_key_on_one_coordinator_is_named_and_spreads_to_no_other(machines):
+    cluster = machines.cluster
+    cluster.command("cluster", "rekey")
+    wait_until(lambda: min(map(machines.stage, COORDINATORS)) == 4)
+    follower = cluster.nodes(leader=False)[0]["name"]
+    right = json.loads(machines.key(follower).read_text())
+    for owner in right["cluster"] ^ 1, right["cluster"]:  # another cluster, and a copy of this one
+        machines.crash(follower)
+        machines.key(follower).write_text(
+            json.dumps({**right, "stage": 8, "secrets": ["wrong"], "cluster": owner}))
+        machines.start(follower)
+        wait_until(lambda: "node.key" in cluster.nodes(name=follower)[0]["note"], 60)
+        assert holds_for(2, lambda: all(json.loads(machines.key(name).read_text()) == right
+                                        for name in COORDINATORS if name != follower))
+
+    # Nor does the coordinators' own key bring it to light.
+    token = hashlib.sha256(b"peer " + (cluster.folder / "coordinator.key").read_bytes()).hexdigest()
+    peer, guess = Api.leader(cluster, token), {**right, "stage": 0, "secrets": ["guess"]}
+    assert peer.post("/peer/hello")[0] == 200
+    for body in guess, {"from": follower, "ring": json.dumps(guess)}:
+        assert right["secrets"][0] not in str(peer.post("/peer/ring", body))
+
+
+@pytest.mark.xfail(strict=True, reason="node.key is all that a worker shows, so its name is free")
+def test_a_worker_that_is_left_out_cannot_fetch_the_key_under_another_name(machines):
+    machines.crash("c", "d")
+    machines.await_nodes()
+    Api.leader(machines.cluster).post("/v1/rekey", {"generation": 1, "without": ["d"]})
+    shutil.rmtree(machines.root / "c")
+    shutil.copytree(machines.root / "d", machines.root / "c", ignore=shutil.ignore_patterns("data"))
+    machines.start("c")
+    assert holds_for(60, lambda: machines.stage("c") == 0)

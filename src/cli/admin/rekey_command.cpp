@@ -39,14 +39,17 @@ std::string first_of(const std::vector<std::string>& entries) {
 }
 
 void rekey(Client& client, bool without_absent) {
-  const std::vector<std::string> absent = nodes_that_are_down(client);
+  std::vector<std::string> absent = nodes_that_are_down(client);
   Json progress = client.post("/v1/rekey", Json::object());
   if (!absent.empty() && !without_absent)
     fail<Refused>(
         "these nodes are down, and would be locked out: {}. Start them, or add --without-absent",
         first_of(absent));
 
-  const Index wanted = progress.at("generation").get<Index>() + 1;
+  // The key of an unfinished change may have leaked too, so another change follows that one.
+  const Index wanted = progress.at("next");
+  for (const Json& name : progress.at("left_out"))
+    if (std::ranges::count(absent, name.get<std::string>()) == 0) absent.push_back(name);
   double moved_at = monotonic_seconds();
   while (progress.at("generation") < wanted || !progress.at("settled")) {
     if (monotonic_seconds() - moved_at > kLongestStandstillSeconds &&
@@ -61,7 +64,7 @@ void rekey(Client& client, bool without_absent) {
       "The nodes have a new node.key, and refuse the old one.\n"
       "Copy it from any of them to wherever new nodes get theirs.\n");
   if (!absent.empty())
-    fmt::print("These were down, and need a copy before they start: {}\n", first_of(absent));
+    fmt::print("These were left out, and need a copy before they start: {}\n", first_of(absent));
 }
 
 }  // namespace

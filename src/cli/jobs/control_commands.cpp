@@ -174,9 +174,9 @@ Command drain(const Options& options) {
       });
 }
 
-void write_user_folder(const ClusterFolder& own, const ClusterFolder& user,
-                       const std::string& token) {
-  write_file_durably(user.token_file(), bytes_of(token + "\n"), 0600);
+// All but the token. It comes first, since making a token revokes the user's earlier one.
+void prepare_user_folder(const ClusterFolder& own, const ClusterFolder& user) {
+  create_folders(user.path);
   write_file_durably(user.authority_file(), bytes_of(read_file(own.authority_file())));
   user.write_settings(own.settings());
 }
@@ -191,12 +191,17 @@ Command add_user(const Options& options) {
         if (!folder.path.empty()) {
           if (std::filesystem::exists(folder.token_file()))
             fail<BadInput>("{} already holds a token; name a new folder", folder.path.string());
-          create_folders(folder.path);
+          prepare_user_folder(client.folder(), folder);
         }
         const std::string token =
             client.order("/v1/users", {{"name", options->target}}).at("token");
         if (folder.path.empty()) return fmt::print("{}\n", token);
-        write_user_folder(client.folder(), folder, token);
+        try {
+          write_file_durably(folder.token_file(), bytes_of(token + "\n"), 0600);
+        } catch (const std::system_error& error) {
+          fail("{}; any earlier token of {} has been revoked, so add them again", error.what(),
+               options->target);
+        }
         fmt::print("Give {} the folder {}\n", options->target, folder.path.string());
       });
 }

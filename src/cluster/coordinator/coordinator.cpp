@@ -13,6 +13,7 @@
 #include "cluster/coordinator/descriptors.hpp"
 #include "cluster/coordinator/http/https_server.hpp"
 #include "cluster/coordinator/kept/errand_runner.hpp"
+#include "cluster/coordinator/own_key.hpp"
 #include "cluster/coordinator/worker_links.hpp"
 
 namespace millrace::coordinator {
@@ -69,6 +70,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   if (const auto lack = lack_of_address_space(site)) fail("{}", *lack);
   require_safe_etcd(find_etcd());
   const File lock = lock_data_folder(site.data_folder);
+  require_undropped_key(site);
   site.cluster = with_certificates_in(site.data_folder / "certificates", site.cluster);
   Descriptor api_listener = listen_on(listening_address(site.own.api));
   Descriptor node_listener = listen_on(listening_address(site.own.nodes));
@@ -88,7 +90,8 @@ void run_coordinator(const CoordinatorOptions& options) {
   const Api api(site, election, peers, rekeyer, files);
   const HttpsServer server(
       std::move(api_listener), site.cluster,
-      {std::bind_front(&Api::admit, &api), std::bind_front(&Api::answer, &api)});
+      {std::bind_front(&Api::identify, &api), std::bind_front(&Api::admit, &api),
+       std::bind_front(&Api::answer, &api)});
 
   // The term ends before the server and the links do, so that no request waits on it and nothing is
   // sent to the links.

@@ -38,6 +38,7 @@ bool Election::lags_behind(const Head& head) const {
 }
 
 bool Election::should_claim(const std::optional<Head>& head, double now) {
+  if (peers_.own().has_wrong_key) return false;
   if (!head) return true;
   const double still = now - head_moved_;
   if (lags_behind(*head)) {

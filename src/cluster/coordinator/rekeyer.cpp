@@ -3,7 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/lanes.hpp"
-#include "cluster/coordinator/store/peers.hpp"
+#include "cluster/coordinator/credentials.hpp"
+#include "cluster/coordinator/own_key.hpp"
 #include "saving/storage_link.hpp"
 
 namespace millrace::coordinator {
@@ -33,14 +34,23 @@ void tell_worker(const NodeName& name, const Address& address, const KeyRing& ri
   }
 }
 
-}  // namespace
-
-HttpResponse answer_ring(const IncomingRequest& request, const ClusterKey& key) {
-  key.advance_to(json_body(request));
-  return json_response(key.ring());
+// One for each key. With the name in them, they are of no use to another coordinator.
+std::vector<std::string> proofs_of(const KeyRing& ring, const std::string& prover,
+                                   const std::string& challenge) {
+  std::vector<std::string> proofs = ring.secrets;
+  for (std::string& proof : proofs)
+    proof = to_hex(
+        keyed_digest(bytes_of(proof), bytes_of(fmt::format("{} has it: {}", prover, challenge))));
+  return proofs;
 }
 
-Rekeyer::Rekeyer(const Site& site, const Election& election, Peers& peers)
+bool overlap(const std::vector<std::string>& some, const std::vector<std::string>& others) {
+  return std::ranges::find_first_of(some, others) != some.end();
+}
+
+}  // namespace
+
+Rekeyer::Rekeyer(const Site& site, const Election& election, const Peers& peers)
     : site_(site),
       election_(election),
       peers_(peers),
@@ -51,24 +61,42 @@ Rekeyer::~Rekeyer() { stop_.request_stop(); }
 void Rekeyer::ask(Index generation, std::set<NodeName> without) {
   const std::lock_guard lock(mutex_);
   const KeyRing ring = site_.key.ring();
-  if (generation > ring.generation() + 1)
-    fail<BadInput>("the next generation of node.key is {}", ring.generation() + 1);
+  if (generation > ring.newest_generation() + 1)
+    fail<BadInput>("the next generation of node.key is {}", ring.newest_generation() + 1);
   if (ring.is_settled() && generation <= ring.generation()) return;
   wanted_ = std::max(wanted_, generation);
   without_ = std::move(without);
+  without_.erase(site_.own.name);
+}
+
+HttpResponse Rekeyer::answer_peer(const IncomingRequest& request) const {
+  const Json body = json_body(request);
+  const KeyRing own = with_those_left_out(site_.key.ring());
+  if (own.leaves_out(body.at("from"))) fail<Refused>("the caller is left out of the new node.key");
+  if (body.contains("challenge"))
+    return json_response(proofs_of(own, site_.own.name, body.at("challenge")));
+  const KeyRing ring = KeyRing::parse(body.at("ring"));
+  if (!overlap(ring.secrets, own.secrets)) fail<Refused>("it has another node.key");
+  site_.key.advance_to(ring);
+  remember_dropped_keys(site_);
+  if (site_.key.ring() != ring) fail<Refused>("it has a later node.key");
+  return json_response(Json::object());
 }
 
 Json Rekeyer::progress() const {
   const std::lock_guard lock(mutex_);
   const KeyRing ring = site_.key.ring();
   return {{"generation", ring.generation()},
+          {"next", ring.newest_generation() + 1},
+          {"left_out", ring.left_out},
           {"settled", ring.is_settled()},
           {"answers", answers_},
           {"awaited", awaited_}};
 }
 
 Seconds Rekeyer::advance() {
-  catch_up();
+  spread();
+  remember_dropped_keys(site_);
   const auto leadership = election_.leadership();
   const KeyRing ring = site_.key.ring();
   if (const std::lock_guard lock(mutex_);
@@ -78,6 +106,8 @@ Seconds Rekeyer::advance() {
     awaited_.clear();
     return kRest;
   }
+  if (const KeyRing fuller = with_those_left_out(ring); !ring.is_settled() && fuller != ring)
+    return store(fuller) ? Seconds(0) : kRest;
   // Records that are old, or may be, need not list every worker.
   if (leadership->await_workers() || leadership->complaint()) return kRest;
   // The coordinators come first, so that no worker gets a new key on which they do not agree.
@@ -88,40 +118,64 @@ Seconds Rekeyer::advance() {
       return kRest;
   }
   leadership->confirm();
-  const KeyRing next = ring.next();
-  try {
-    site_.key.advance_to(next);
-  } catch (const std::runtime_error& error) {
-    const std::lock_guard lock(mutex_);
-    awaited_[site_.own.name] = error.what();
-    return kRest;
-  }
+  const KeyRing next = ring.is_settled() ? with_those_left_out(ring.next()) : ring.next();
+  if (!store(next)) return kRest;
   spdlog::info("node.key is at stage {}", next.stage);
   return Seconds(0);
 }
 
-// Coordinators know each other by their certificate, so one that was left out needs no help.
-void Rekeyer::catch_up() {
-  const KeyRing ring = site_.key.ring();
-  peers_.set(&Greeting::key_stage, ring.stage);
-  for (const auto& [name, greeting] : peers_.answering())
-    if (greeting.key_stage > ring.stage) exchange_with(site_.find(name).value(), ring);
+bool Rekeyer::store(const KeyRing& ring) try {
+  site_.key.advance_to(ring);
+  return true;
+} catch (const std::runtime_error& error) {
+  const std::lock_guard lock(mutex_);
+  awaited_[site_.own.name] = error.what();
+  return false;
 }
 
-void Rekeyer::exchange_with(const CoordinatorSettings& other, const KeyRing& ring) {
+KeyRing Rekeyer::with_those_left_out(KeyRing ring) const {
+  const std::lock_guard lock(mutex_);
+  const std::set named(ring.left_out.begin(), ring.left_out.end());
+  std::ranges::set_difference(without_, named, std::back_inserter(ring.left_out));
+  return ring;
+}
+
+// A leader may have stored a stage and stopped before it told all, so followers pass rings on too.
+void Rekeyer::spread() {
+  const KeyRing ring = site_.key.ring();
+  const Index due = ring.is_settled() ? ring.stage - 1 : ring.stage;
+  for (const auto& [name, greeting] : peers_.answering()) {
+    if (greeting.key_stage > due || ring.leaves_out(name)) continue;
+    try {
+      tell_coordinator(site_.find(name).value(), ring);
+    } catch (const std::exception&) {
+      // `nodes` names one with a wrong key, and a leader names any that it waits for.
+    }
+  }
+}
+
+void Rekeyer::tell_coordinator(const CoordinatorSettings& other, const KeyRing& ring) {
   HttpsClient& peer =
       others_.try_emplace(other.name, other.api, site_.cluster, peer_token(site_.cluster))
           .first->second;
-  const HttpResponse response = peer.post(std::string(kRingPath), ring.text(), kPatience);
-  if (response.status != 200) fail("{}", Json::parse(response.body).value("error", ""));
-  site_.key.advance_to(KeyRing::parse(response.body));
+  const auto post = [&](const char* member, const std::string& value) {
+    const Json body{{"from", site_.own.name}, {member, value}};
+    const HttpResponse response = peer.post(std::string(kRingPath), body.dump(), kPatience);
+    if (response.status != 200) fail("{}", Json::parse(response.body).value("error", ""));
+    return Json::parse(response.body);
+  };
+  const std::string challenge = new_secret();
+  if (!overlap(post("challenge", challenge), proofs_of(ring, other.name, challenge)))
+    fail("it has another node.key");
+  post("ring", ring.text());
 }
 
 Rekeyer::Obstacles Rekeyer::tell_coordinators(const KeyRing& ring) {
   Obstacles obstacles;
   for (const CoordinatorSettings& other : site_.others()) {
+    if (with_those_left_out(ring).leaves_out(other.name)) continue;
     try {
-      exchange_with(other, ring);
+      tell_coordinator(other, ring);
     } catch (const std::exception& error) {
       obstacles[other.name] = error.what();
     }
@@ -132,17 +186,20 @@ Rekeyer::Obstacles Rekeyer::tell_coordinators(const KeyRing& ring) {
 Rekeyer::Obstacles Rekeyer::tell_workers(const KeyRing& ring, const Leadership& leadership) {
   if (std::exchange(told_of_, ring) != ring) told_.clear();
   const Json workers = leadership.view(std::mem_fn(&Leader::workers));
+  KeyRing for_workers = ring;
+  for_workers.left_out.clear();
   Obstacles obstacles;
   for_each_in_lanes(0, std::ssize(workers), kWorkersAtOnce, [&](Index place) {
     const Json& worker = workers[place];
     const NodeName name = worker.at("name");
     const std::pair<Address, Index> process{worker.at("address"), worker.at("pid")};
     std::unique_lock lock(mutex_);
+    if (ring.leaves_out(name) || without_.contains(name)) return;
     if (told_.contains(name) && told_.at(name) == process) return;
     lock.unlock();
     try {
       if (worker.at("state") == "down") fail("it is down");
-      tell_worker(name, process.first, ring, stop_.get_token());
+      tell_worker(name, process.first, for_workers, stop_.get_token());
       std::this_thread::sleep_for(kRestAfterAWorker);
       lock.lock();
       told_[name] = process;
@@ -157,7 +214,6 @@ Rekeyer::Obstacles Rekeyer::tell_workers(const KeyRing& ring, const Leadership& 
 
 bool Rekeyer::are_none_awaited(Obstacles obstacles) {
   const std::lock_guard lock(mutex_);
-  for (const NodeName& name : without_) obstacles.erase(name);
   awaited_ = std::move(obstacles);
   return awaited_.empty();
 }

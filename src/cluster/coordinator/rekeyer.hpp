@@ -2,6 +2,9 @@
 //
 // A stage begins only once every listed node has stored the one before. So whatever crashes, no two
 // nodes are more than a stage apart. A leader whose own ring is not settled goes on from there.
+//
+// No coordinator can ask for a ring. It is sent one, once it has proved that it holds one of that
+// ring's keys, and it takes none that lacks all of its own.
 #pragma once
 
 #include <set>
@@ -12,19 +15,19 @@
 
 namespace millrace::coordinator {
 
-// A coordinator takes the ring that is posted here if that is later, and answers with its own.
 inline constexpr std::string_view kRingPath = "/peer/ring";
-HttpResponse answer_ring(const IncomingRequest& request, const ClusterKey& key);
 
 // Thread-safe.
 class Rekeyer {
  public:
-  Rekeyer(const Site& site, const Election& election, Peers& peers);
+  Rekeyer(const Site& site, const Election& election, const Peers& peers);
   ~Rekeyer();
 
   // Has keys replaced until the cluster has one of that generation. The nodes in `without` are not
-  // waited for, while this coordinator leads.
+  // waited for, and get no new key.
   void ask(Index generation, std::set<NodeName> without);
+  // At kRingPath.
+  HttpResponse answer_peer(const IncomingRequest& request) const;
   // As in docs/development/http-api.md.
   Json progress() const;
 
@@ -32,15 +35,17 @@ class Rekeyer {
   using Obstacles = std::map<NodeName, std::string>;
 
   Seconds advance();
-  void catch_up();
-  void exchange_with(const CoordinatorSettings& other, const KeyRing& ring);
+  bool store(const KeyRing& ring);
+  KeyRing with_those_left_out(KeyRing ring) const;
+  void spread();
+  void tell_coordinator(const CoordinatorSettings& other, const KeyRing& ring);
   Obstacles tell_coordinators(const KeyRing& ring);
   Obstacles tell_workers(const KeyRing& ring, const Leadership& leadership);
   bool are_none_awaited(Obstacles obstacles);
 
   const Site& site_;
   const Election& election_;
-  Peers& peers_;
+  const Peers& peers_;
   std::stop_source stop_;
 
   // These three are the thread's own.

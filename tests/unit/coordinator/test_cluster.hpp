@@ -54,7 +54,8 @@ struct TestNode {
   EtcdMember member{site, etcd, peers, files};
   HttpsServer server{listen_on(site.own.api),
                      site.cluster,
-                     {[](const IncomingRequest&, std::uint64_t) { return nullptr; },
+                     {[](const IncomingRequest&) { return Caller{}; },
+                      [](const IncomingRequest&, std::uint64_t) { return nullptr; },
                       std::bind_front(&TestNode::answer, this)}};
   Background watcher{"watching", [this] { return watch_quorum(); }};
 };

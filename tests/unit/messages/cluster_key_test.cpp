@@ -60,6 +60,12 @@ TEST(ClusterKey, NodesOneStageApartConnectAndADroppedKeyOpensNothing) {
   EXPECT_FALSE(nodes_connect(renumbered.text(), rings[4].text()));
 }
 
+TEST(ClusterKey, AnotherClustersRingIsRefusedThoughItIsLater) {
+  const ClusterKey key("ours");
+  EXPECT_THROW(key.advance_to(nine_stages()[4]), Refused);
+  EXPECT_EQ(key.ring(), KeyRing::parse("ours"));
+}
+
 TEST(ClusterKey, TheClustersNameAndItsRecordsOutlastItsKeys) {
   const std::vector<KeyRing> rings = nine_stages();
   for (const KeyRing& ring : rings) {

@@ -51,6 +51,17 @@ Bytes converse(Handshake& caller, Handshake& answerer, std::size_t flipped = SIZ
   return said;
 }
 
+TEST(Handshake, TheKeyAndARecordingDoNotGiveTheSecrets) {
+  Handshake caller = Handshake::caller({"key"}), answerer = Handshake::answerer({"key"});
+  const Bytes said = converse(caller, answerer);
+  const auto signed_as = [&](const std::string& role) {
+    const std::string recorded(text_of(said).substr(0, said.size() - 2 * sizeof(Secret)));
+    return keyed_digest(bytes_of(std::string("key")), bytes_of(role + recorded));
+  };
+  ASSERT_TRUE(std::ranges::equal(signed_as("caller"), std::span(said).last(sizeof(Secret))));
+  EXPECT_NE(signed_as("from the caller"), caller.agreement().sending);
+}
+
 TEST(Handshake, NeitherAChangedBitNorAReplayGetsIn) {
   const ClusterKey key{"key"};
   const Purpose purpose{1, 2, 3, 4, 5};

@@ -28,12 +28,9 @@ class Ports {
     return links(rank, times).join(attempt, seats());
   }
 
-  PeerLinks links(Index rank, MeshTimes times = {}) const {
-    return {"job",
-            {address(rank), Rank(rank)},
-            {"key"},
-            times,
-            Descriptor(::dup(listeners_[rank].get()))};
+  PeerLinks links(Index rank, MeshTimes times = {}, const ClusterKey& key = {"key"}) const {
+    return {
+        "job", {address(rank), Rank(rank)}, key, times, Descriptor(::dup(listeners_[rank].get()))};
   }
   std::map<Rank, Seat> seats() const { return seats_of(addresses_); }
 
@@ -283,6 +280,28 @@ TEST(TcpMesh, APeerThatNeverStartsOrFallsSilentIsTheSuspect) {
   const MeshBroken broken = failure_of_waiting(*watcher, Rank(1));
   EXPECT_EQ(broken.suspect, Rank(1));
   EXPECT_THAT(broken.what(), testing::HasSubstr("heard nothing"));
+}
+
+TEST(TcpMesh, AnOpenConnectionOutlastsItsKeyOnlyIfThePeerHasTheNewOne) {
+  const Ports ports(2);
+  const MeshTimes times{.tick = Seconds(0.02), .silence_ticks = 100, .first_contact_ticks = 3000};
+  const ClusterKey own_key{"key"}, peers_key{"key"};
+  const auto own = ports.links(0, times, own_key).join(1, ports.seats());
+  const auto peer = ports.links(1, times, peers_key).join(1, ports.seats());
+  const Tag tag = own->new_tag();
+  const auto talk_for = [&](Index ticks) {
+    for (Index tick = 0; tick < ticks; ++tick, std::this_thread::sleep_for(times.tick)) {
+      peer->send(Rank(0), tag, peer->copy_of(std::array{1.0}));
+      own->receive(Rank(1), tag);
+    }
+  };
+  const auto replace_key = [&] { own_key.advance_to(own_key.ring().next().next().next().next()); };
+  talk_for(1);
+  replace_key();
+  peers_key.advance_to(own_key.ring());
+  EXPECT_NO_THROW(talk_for(2 * times.silence_ticks));
+  replace_key();
+  EXPECT_ANY_THROW(talk_for(10 * times.silence_ticks));
 }
 
 TEST(TcpMesh, APeerThatIsOnlyBusyIsWaitedFor) {

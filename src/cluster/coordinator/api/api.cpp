@@ -15,6 +15,8 @@ constexpr Index kLargestBody = Index{1} << 20;
 // JSON may write a byte of a case file as three.
 constexpr Index kLargestBodyWithCase = 3 * kLargestCaseBytes + (Index{64} << 10);
 constexpr Index kLargestUnknownBody = Index{64} << 10;
+constexpr Index kLargestUncountedAnswer = Index{128} << 10;
+constexpr std::string_view kHeaderPath = "/v1/datasets/header";
 constexpr std::string_view kReadPath = "/v1/datasets/read";
 constexpr std::string_view kAcceptLossPath = "/v1/accept-loss";
 constexpr std::chrono::seconds kTransferPatience(30);
@@ -41,7 +43,7 @@ constexpr Route kRoutes[] = {
     {"GET", "/v1/jobs/*/logs", show_logs, Sharing::shared},
     {"GET", "/v1/jobs/*/plots", show_plots, Sharing::shared},
     {"POST", "/v1/jobs/*/*", change_job},
-    {"POST", "/v1/datasets/header", show_header},
+    {"POST", kHeaderPath, show_header},
     {"POST", kReadPath, read_box},
     {"POST", "/v1/uploads", begin_upload},
     {"PUT", "/v1/uploads/*/*", upload_slab},
@@ -126,6 +128,20 @@ std::string Api::user_of(const IncomingRequest& request, Leadership& leadership)
   throw HttpError(401, "the token is missing or not valid; `millrace user add` makes one");
 }
 
+// Only a leader knows the users. The coordinators' name is none that a user can have.
+Caller Api::identify(const IncomingRequest& request) const {
+  const std::string digest = digest_of(request.token);
+  if (digest == peer_digest_) return {"the coordinators"};
+  if (digest == administrator_digest_) return {kAdministrator};
+  const auto leadership = election_.leadership();
+  const auto user = leadership ? leadership->store().user_with(digest) : std::nullopt;
+  if (!user) return {};
+  return {*user, [this, digest] {
+            const auto present = election_.leadership();
+            return present && !present->store().user_with(digest);
+          }};
+}
+
 // Only a known user may make a coordinator hold more than a small body.
 std::shared_ptr<void> Api::admit(const IncomingRequest& request, std::uint64_t length) const {
   const auto require_at_most = [&](std::uint64_t limit) {
@@ -141,23 +157,18 @@ std::shared_ptr<void> Api::admit(const IncomingRequest& request, std::uint64_t l
   const bool is_upload = request.method == "PUT";
   const bool has_case = request.path == "/v1/jobs" || match("/v1/jobs/*/amend", request.path);
   require_at_most(is_upload ? kLargestTransfer : has_case ? kLargestBodyWithCase : kLargestBody);
-  const bool is_transfer = is_upload || request.path == kReadPath || length > kLargestBody;
-  if (!is_transfer && length <= kLargestUnknownBody) return nullptr;
+  if (!is_upload && request.path != kReadPath && length <= kLargestUnknownBody) return nullptr;
 
   const auto leadership = election_.leadership();
   if (!leadership) throw EarlyAnswer(unavailable(election_.excuse(), false));
-  user_of(request, *leadership);
-  if (!is_transfer) return nullptr;
-  if (!transfers_.try_acquire_for(kTransferPatience))
-    throw Unavailable("too many fields are being sent at once; try again");
-  return {&transfers_, [](auto* transfers) { transfers->release(); }};
+  return transfers_.take(user_of(request, *leadership), 1, request.dismissed);
 }
 
 HttpResponse Api::answer(const IncomingRequest& request) const {
   if (!request.folder.empty() && !folder_.empty() && request.folder != folder_)
     throw HttpError(kMisdirected, "it runs in another copy of this cluster's folder");
   if (request.path == kReachPath) return answer_reach(request, site_.key);
-  if (request.path == kRingPath) return answer_ring(request, site_.key);
+  if (request.path == kRingPath) return rekeyer_.answer_peer(request);
   if (request.path.starts_with(kPeerPrefix))
     return request.path.ends_with("/hello") ? json_response(peers_.own()) : files_.answer(request);
   if (request.path == "/v1/health") return health();
@@ -190,18 +201,30 @@ HttpResponse Api::answer(const IncomingRequest& request) const {
     HttpResponse response = answer_user(request, *leadership);
     // Whatever it says, even "no such job", is shown only if no later term had begun.
     leadership->confirm();
-    return response;
+    const std::string user = user_of(request, *leadership);  // it may have been removed meanwhile
+    return counted(std::move(response), request, user);
   } catch (const Unavailable& error) {
     return unavailable(error.what(), true);
   }
+}
+
+// One that waited for its share would hold the memory all the same, so it is refused at once.
+HttpResponse Api::counted(HttpResponse response, const IncomingRequest& request,
+                          const std::string& user) const {
+  const Index bytes = std::ssize(response.body);
+  const bool can_be_repeated = request.method == "GET" || request.path == kHeaderPath;
+  if (bytes > kLargestUncountedAnswer && !response.share && can_be_repeated)
+    response.share = other_bytes_.take(user, bytes, request.dismissed, Seconds(0));
+  return response;
 }
 
 HttpResponse Api::answer_user(const IncomingRequest& request, Leadership& leadership) const {
   const std::string user = user_of(request, leadership);
   try {
     const auto [route, arguments] = route_of(request);
-    const Call call{request,  arguments, user,  user == kAdministrator, leadership, site_, peers_,
-                    rekeyer_, site_.key, plots_};
+    const Call call{request,    arguments, user,       user == kAdministrator,
+                    leadership, site_,     peers_,     rekeyer_,
+                    site_.key,  plots_,    row_values_};
     if (route.sharing == Sharing::own) return route.answer(call);
     return shared_.get(fmt::format("{} {}", leadership.term(), address_of(request)),
                        std::bind_front(route.answer, call));
@@ -217,7 +240,8 @@ HttpResponse Api::relay(const IncomingRequest& request, const CoordinatorSetting
   const auto [route, arguments] = route_of(request);
   if (!request.path.starts_with("/v1/") || !std::ranges::all_of(arguments, is_plain_name))
     throw HttpError(404, "there is nothing at that path to relay");
-  return others_.at(leader.name).get(address_of(request), request.token, kRelayPatience);
+  return counted(others_.at(leader.name).get(address_of(request), request.token, kRelayPatience),
+                 request, digest_of(request.token));
 }
 
 // Only the leader knows for sure which users' tokens work.

@@ -3,6 +3,7 @@
 
 #include <charconv>
 
+#include "cluster/coordinator/api/budget.hpp"
 #include "cluster/coordinator/api/plot_cache.hpp"
 #include "cluster/coordinator/leadership.hpp"
 #include "cluster/coordinator/rekeyer.hpp"
@@ -31,6 +32,7 @@ struct Call {
   Rekeyer& rekeyer;
   const ClusterKey& key;
   PlotCache& plots;
+  Budget& row_values;
 
   // Hands a change to the leader, and returns once it is durable or refused.
   Reply ask(const std::string& action, const std::string& target, Json body) const {

@@ -9,6 +9,7 @@ namespace {
 constexpr Index kMostRows = 10'000;
 constexpr Index kMostBinaryRows = 100'000;
 constexpr Index kMostValuesInRows = 2'000'000;  // a farm's rows have hundreds of columns
+constexpr Index kMostUncountedValues = 2'000;
 constexpr double kLongestWaitSeconds = 30;
 constexpr Seconds kStateInterval(0.1);
 
@@ -40,7 +41,8 @@ Json await_row(const Call& call, Step first, double deadline) {
   const Json state = status.at("state");
   if (state == "finished" || state == "failed" || state == "cancelled") return status;
   while (status.at("step").get<Step>() < first && status.at("state") == state &&
-         monotonic_seconds() < deadline && !leadership.is_over()) {
+         monotonic_seconds() < deadline && !leadership.is_over() &&
+         !call.request.dismissed.stop_requested()) {
     // The log runs ahead of the status by the commit in flight, so it counts only once that ends.
     leadership.await_commit(kStateInterval, [&, commits = leadership.commits()] {
       return leadership.commits() > commits && leadership.rows().last(call.arguments[0]) >= first;
@@ -118,7 +120,12 @@ HttpResponse show_job(const Call& call) {
       call, &Leader::status, call.request.query.contains("brief") ? Detail::brief : Detail::whole));
 }
 
-HttpResponse show_logs(const Call& call) { return json_response(job_view(call, &Leader::logs)); }
+// Events are otherwise stored late, and one that has been shown must outlast this leader.
+HttpResponse show_logs(const Call& call) {
+  const Json logs = job_view(call, &Leader::logs);
+  const Reply reply = call.ask("store_events", call.arguments.at(0), Json::object());
+  return reply.status == 200 ? json_response(logs) : response_for(reply);
+}
 
 HttpResponse show_rows(const Call& call) {
   const auto format = call.request.query.find("format");
@@ -132,21 +139,29 @@ HttpResponse show_rows(const Call& call) {
 
   Json answer = await_row(call, first, monotonic_seconds() + wait);
   Step last = std::min(answer.at("step").get<Step>(), first + (limit - 1));
+  Index values = 0;
   for (const Row& row :
-       call.leadership.rows().read(call.arguments[0], first, std::min(first, last)))
+       call.leadership.rows().read(call.arguments[0], first, std::min(first, last))) {
     last = std::min(last, first + (kMostValuesInRows / row.columns() - 1));
+    values = (last - first + 1) * row.columns();
+  }
+  std::shared_ptr<void> share;
+  if (values > kMostUncountedValues)
+    share = call.row_values.take(call.user, values, call.request.dismissed);
   const std::vector<Row> rows = call.leadership.rows().read(call.arguments[0], first, last);
 
   if (std::ssize(rows) < last - first + 1) await_deletion(call);
-  if (!binary) {
+  if (binary) {
+    const bool has_all = call.request.query.contains("columns");
+    if (has_all && call.request.query.find("columns")->second != "all")
+      throw HttpError(400, "columns can only be all");
+    answer["rows"] = Json::binary(has_all ? pack_rows(rows) : pack_plain_rows(rows));
+  } else {
     answer["rows"] = rows;
-    return json_response(answer);
   }
-  const bool has_all = call.request.query.contains("columns");
-  if (has_all && call.request.query.find("columns")->second != "all")
-    throw HttpError(400, "columns can only be all");
-  answer["rows"] = Json::binary(has_all ? pack_rows(rows) : pack_plain_rows(rows));
-  return cbor_response(answer);
+  HttpResponse response = binary ? cbor_response(answer) : json_response(answer);
+  response.share = std::move(share);
+  return response;
 }
 
 }  // namespace millrace::coordinator

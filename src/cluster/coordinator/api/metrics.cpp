@@ -32,7 +32,10 @@ class Scrape {
   }
 
   HttpResponse response() const {
-    return {200, prometheus::TextSerializer().Serialize(registry_.Collect()),
+    // A worker's name may be any bytes. Writing JSON replaces those that are not UTF-8.
+    const HttpResponse quoted =
+        json_response(prometheus::TextSerializer().Serialize(registry_.Collect()));
+    return {200, Json::parse(quoted.body).get<std::string>(),
             "text/plain; version=0.0.4; charset=utf-8"};
   }
 

@@ -80,7 +80,7 @@ HttpResponse HttpsClient::send(const std::string& path, const std::string* body,
   }
   connection->last_used = monotonic_seconds();
   idle_.push_back(std::move(connection));
-  return {result->status, std::move(result->body)};
+  return {result->status, std::move(result->body), result->get_header_value("Content-Type")};
 }
 
 }  // namespace millrace::coordinator

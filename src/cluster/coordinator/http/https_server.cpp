@@ -8,10 +8,8 @@
 
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
-#include <list>
 
 #include "cluster/coordinator/background.hpp"
-#include "cluster/coordinator/descriptors.hpp"
 #include "cluster/coordinator/http/tls_stream.hpp"
 #include "cluster/protocol/local_identity.hpp"
 #include "cluster/protocol/percent_coding.hpp"
@@ -22,13 +20,17 @@ namespace {
 namespace http = boost::beast::http;
 using boost::system::error_code;
 
-constexpr std::size_t kMostConnections = 2000;
 constexpr std::uint32_t kLargestHead = 16 << 10;
 constexpr std::size_t kLongestAddress = 8 << 10;
 constexpr std::size_t kLongestKey = 256;
-constexpr time_t kFirstRequestSeconds = 10;
+constexpr double kFirstHeadSeconds = 10;  // with the handshake
 constexpr time_t kIdleSeconds = 60;
 constexpr double kDrainSeconds = 10;
+constexpr double kLeastBytesEachSecond = 16 << 10;
+
+double seconds_for_a_body(std::uint64_t bytes) {
+  return kIdleSeconds + static_cast<double>(bytes) / kLeastBytesEachSecond;
+}
 
 // The live page may ask any coordinator, and load nothing from elsewhere.
 std::string content_policy(const ClusterSettings& settings) {
@@ -86,9 +88,13 @@ IncomingRequest head_of(const http::request_header<>& head) {
 // One request and its answer.
 class Exchange {
  public:
-  Exchange(TlsStream& stream, boost::beast::flat_buffer& input, const HttpHandlers& handlers,
-           const std::string& policy)
-      : stream_(stream), input_(input), handlers_(handlers), policy_(policy) {
+  Exchange(Connection& connection, TlsStream& stream, boost::beast::flat_buffer& input,
+           const HttpHandlers& handlers, const std::string& policy)
+      : connection_(connection),
+        stream_(stream),
+        input_(input),
+        handlers_(handlers),
+        policy_(policy) {
     parser_.header_limit(kLargestHead);
     parser_.body_limit(std::numeric_limits<std::uint64_t>::max());  // the handlers decide
   }
@@ -113,17 +119,22 @@ class Exchange {
       if (error_) fail<BadInput>("the request's head cannot be read: {}", error_.message());
       auto& message = parser_.get();
       IncomingRequest request = head_of(message);
+      request.dismissed = connection_.dismissed();
+      connection_.allow(INFINITY);  // the handlers have limits of their own
+      connection_.set_caller(handlers_.identify(request));
       if (message.count(http::field::transfer_encoding) +
               message.count(http::field::content_encoding) >
           0)
         throw HttpError(411, "send the body uncompressed, with a Content-Length");
       admission_ = handlers_.admit(request, parser_.content_length().value_or(0));
+      connection_.allow(seconds_for_a_body(parser_.content_length().value_or(0)));
       if (message[http::field::expect] == "100-continue")
         http::write(stream_, http::response<http::empty_body>(http::status::continue_, 11), error_);
       stream_.allow(parser_.content_length().value_or(0));
       http::read(stream_, input_, parser_, error_);
       if (error_) throw BadInput("the body ended early");
       request.body = std::move(message.body());
+      connection_.allow(INFINITY);
       return handlers_.answer(request);
     } catch (...) {
       return error_response();
@@ -131,6 +142,7 @@ class Exchange {
   }
 
   bool send(HttpResponse made) {
+    connection_.allow(seconds_for_a_body(made.body.size()));
     http::response<http::string_body> response(static_cast<http::status>(made.status), 11,
                                                std::move(made.body));
     response.set(http::field::content_type, made.content_type);
@@ -153,6 +165,7 @@ class Exchange {
     return !error_;
   }
 
+  Connection& connection_;
   TlsStream& stream_;
   boost::beast::flat_buffer& input_;
   const HttpHandlers& handlers_;
@@ -160,12 +173,6 @@ class Exchange {
   http::request_parser<http::string_body> parser_;
   error_code error_;
   std::shared_ptr<void> admission_;
-};
-
-struct Connection {
-  Descriptor socket;
-  std::atomic<bool> finished = false;
-  std::jthread thread;
 };
 
 }  // namespace
@@ -176,39 +183,34 @@ struct HttpsServer::State {
   std::string policy;
   std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context{SSL_CTX_new(TLS_server_method()),
                                                             SSL_CTX_free};
-  std::list<Connection> connections;
+  Connections connections;
   std::optional<Background> acceptor;
 
   void serve(Connection& connection) const {
-    const int socket = connection.socket.get();
+    const int socket = connection.socket();
     const int on = 1;
     ::setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-    set_patience(socket, kFirstRequestSeconds);
+    set_patience(socket, kIdleSeconds);
+    connection.allow(kFirstHeadSeconds);
     try {
       boost::beast::flat_buffer input;
       input.reserve(SSL3_RT_MAX_PLAIN_LENGTH);  // Beast reads no more than this has room for
       if (TlsStream stream(context.get(), socket); stream.handshake())
-        while (Exchange(stream, input, handlers, policy).run()) set_patience(socket, kIdleSeconds);
+        while (Exchange(connection, stream, input, handlers, policy).run())
+          connection.allow(kIdleSeconds);
     } catch (const std::exception&) {
       // Memory ran out, and the client loses only its connection.
     }
-    ::shutdown(socket, SHUT_RDWR);
-    connection.finished = true;
   }
 
   Seconds accept_one() {
     pollfd waiting{listener.get(), POLLIN, 0};
     const bool called = ::poll(&waiting, 1, 1000) > 0;
-    connections.remove_if([](const Connection& connection) { return connection.finished.load(); });
+    connections.tend();
     if (!called) return Seconds(0);
     Descriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
     if (!socket) return Seconds(0.01);
-    if (connections.size() >= kMostConnections) fail("{} are open already", kMostConnections);
-    if (!can_spare(socket.get())) fail("this process is near its limit on open files");
-    std::list<Connection> added(1);
-    added.front().socket = std::move(socket);
-    added.front().thread = std::jthread(&State::serve, this, std::ref(added.front()));
-    connections.splice(connections.end(), added);
+    connections.add(std::move(socket), std::bind_front(&State::serve, this));
     return Seconds(0);
   }
 };
@@ -234,8 +236,6 @@ HttpsServer::HttpsServer(Descriptor listener, const ClusterFolder& cluster, Http
 HttpsServer::~HttpsServer() {
   ::shutdown(state_->listener.get(), SHUT_RDWR);
   state_->acceptor.reset();
-  for (const auto& connection : state_->connections) ::shutdown(connection.socket.get(), SHUT_RDWR);
-  state_->connections.clear();
 }
 
 }  // namespace millrace::coordinator

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <stdexcept>
+#include <stop_token>
 #include <string>
 
 #include "base/error.hpp"
@@ -19,6 +21,7 @@ struct IncomingRequest {
   std::string key;            // from "Idempotency-Key"
   std::string folder;         // the client's local_identity
   std::string body_checksum;  // from "Body-XXH3"
+  std::stop_token dismissed;  // the server is closing its connection, so it must wait for nothing
 };
 
 inline constexpr const char* kJsonType = "application/json";
@@ -28,6 +31,7 @@ struct HttpResponse {
   int status = 200;
   std::string body;
   std::string content_type = kJsonType;
+  std::shared_ptr<void> share;  // of a Budget; kept until this has been sent
 };
 
 // Ends a request with this status and the body {"error": what()}.

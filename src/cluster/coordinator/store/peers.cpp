@@ -6,6 +6,7 @@
 #include "base/build.hpp"
 #include "base/json.hpp"
 #include "cluster/coordinator/credentials.hpp"
+#include "cluster/coordinator/own_key.hpp"
 #include "cluster/coordinator/store/head.hpp"
 #include "cluster/leader/leader.hpp"
 
@@ -26,7 +27,8 @@ Index random_name() { return static_cast<Index>(checksum(random_bytes(8)) >> 12)
 MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, write_seconds, disk,
               build, store_format, unvouched, is_copy, loading, refuted, prevails, sequence,
               has_damaged_head, has_sound_entries, lack_of_room, backlog, listening, process,
-              reached, plea, free_disk_bytes, descriptor_limit, key_stage)
+              reached, plea, free_disk_bytes, descriptor_limit, key_stage, key_cluster,
+              key_leaves_out, has_wrong_key, write_failure)
 
 bool Greeting::is_much_faster_than(const Greeting& other) const {
   return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&
@@ -44,6 +46,10 @@ bool Greeting::hears_workers_that_miss(const Greeting& leader) const {
 
 std::string Greeting::trouble() const {
   if (!lack_of_room.empty()) return lack_of_room;
+  if (!write_failure.empty()) return "it cannot write to its disk: " + write_failure;
+  if (has_wrong_key)
+    return "its node.key is not the one in use; copy that from a node that works, and start it "
+           "again";
   if (write_seconds >= kHangingSeconds) return "its disk hangs";
   if (is_damaged()) return "its records are damaged; it fetches them again once the others are up";
   return "";
@@ -111,6 +117,10 @@ Greeting Peers::own() const {
   Greeting greeting = own_;
   for (const auto& [name, answer] : heard_)
     if (answer.greeting) greeting.reached[answer.greeting->disk.owner] = answer.greeting->process;
+  std::vector<const Greeting*> others;
+  for (const auto& [name, answer] : heard_)
+    if (answer.greeting) others.push_back(&*answer.greeting);
+  describe_key(greeting, site_, others);
   greeting.write_seconds = std::ranges::min(write_seconds_);
   if (const double waited = writing_since_ ? monotonic_seconds() - *writing_since_ : 0;
       waited >= kHangingSeconds)
@@ -315,7 +325,7 @@ void Peers::try_disk() {
   try {
     store(own().disk);
   } catch (const std::system_error&) {
-    // A full disk is named by its lack of room.
+    // Its greeting says why.
   }
 }
 
@@ -340,13 +350,15 @@ void Peers::store(DiskRecord record) {
       record.stamp = kStampOfACopy;
       write_disk_record(site_, record);
     }
-  } catch (const std::exception&) {
+  } catch (const std::exception& error) {
     lock.lock();
+    own_.write_failure = error.what();
     writing_since_.reset();
     throw;
   }
   lock.lock();
   writing_since_.reset();
+  own_.write_failure.clear();
   if (record.stamp != own_.disk.stamp) own_.is_copy = record.stamp == kStampOfACopy;
   own_.disk = std::move(record);
   std::shift_left(write_seconds_.begin(), write_seconds_.end(), 1);

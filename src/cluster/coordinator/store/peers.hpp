@@ -9,6 +9,7 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "cluster/coordinator/background.hpp"
 #include "cluster/coordinator/http/https_client.hpp"
@@ -46,8 +47,13 @@ struct Greeting {
   std::string lack_of_room;
   std::optional<Index> free_disk_bytes;  // once it has looked
   std::optional<Index> descriptor_limit;
-  Index key_stage = 0;  // of its node.key
-  double backlog = 0;   // seconds for which a heartbeat waits to be read
+  std::string write_failure;  // of its last durable write, if that failed
+  // Of its node.key, as in KeyRing. Of the nodes that are left out, only coordinators are named.
+  Index key_stage = 0;
+  std::optional<std::uint64_t> key_cluster;
+  std::set<std::string> key_leaves_out;
+  bool has_wrong_key = false;  // so it would shut workers out, or let others in, if it led
+  double backlog = 0;          // seconds for which a heartbeat waits to be read
 
   bool has_slow_disk() const { return write_seconds >= 0.3; }
   bool is_much_faster_than(const Greeting& other) const;

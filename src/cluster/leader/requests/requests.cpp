@@ -1,5 +1,7 @@
 #include "cluster/leader/requests/requests.hpp"
 
+#include <cmath>
+
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/kept_copies.hpp"
 #include "cluster/leader/data/removal.hpp"
@@ -138,6 +140,13 @@ Answer dispatch(Cluster& cluster, const Request& request) {
   if (action == "user_changed") return answer({{"is_known", note_user_change(cluster, request)}});
   if (action == "mark") {
     cluster.touch(Singleton::ledger);
+    return answer(Json::object());
+  }
+  if (action == "store_events") {
+    if (Job& job = find_job(cluster, request.target); std::isfinite(job.events_due)) {
+      job.events_due = cluster.now;
+      cluster.touch(job.id);
+    }
     return answer(Json::object());
   }
   if (action == "slab_failed") return answer(take_failed_slab(cluster, request));

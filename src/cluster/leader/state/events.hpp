@@ -1,5 +1,5 @@
 // What has happened to a job, in sentences, for `millrace logs`. Events are stored a few seconds
-// late, at Job::events_due, so that they add no write to any decision.
+// late, at Job::events_due, so that they add no write to any decision, or when asked for.
 #pragma once
 
 #include "base/json_fwd.hpp"

@@ -1,0 +1,56 @@
+#include "cluster/coordinator/own_key.hpp"
+
+#include <algorithm>
+
+#include "cluster/coordinator/credentials.hpp"
+
+namespace millrace::coordinator {
+namespace {
+
+bool share_a_key(const Greeting& one, const Greeting& other) {
+  return one.key_cluster && one.key_cluster == other.key_cluster &&
+         std::abs(one.key_stage - other.key_stage) <= 1;
+}
+
+Path mark_of(const Site& site, const std::string& lasting_secret) {
+  return site.data_folder / "dropped-keys" / digest_of("dropped " + lasting_secret);
+}
+
+}  // namespace
+
+void describe_key(Greeting& own, const Site& site, std::span<const Greeting* const> others) {
+  const KeyRing ring = site.key.ring();
+  own.key_stage = ring.stage;
+  own.key_cluster = ring.cluster;
+  for (const CoordinatorSettings& each : site.settings.coordinators)
+    if (ring.leaves_out(each.name)) own.key_leaves_out.insert(each.name);
+
+  const auto is_of_majority = [&](const Greeting& one) {
+    const auto shares = [&](const Greeting* other) { return share_a_key(one, *other); };
+    return std::ranges::count_if(others, shares) + Index{shares(&own)} >= site.majority();
+  };
+  own.has_wrong_key = std::ranges::any_of(others, [&](const Greeting* other) {
+    const bool is_as_late =
+        other->key_cluster == own.key_cluster && other->key_stage >= own.key_stage;
+    if (share_a_key(own, *other))
+      return is_as_late && other->key_leaves_out.contains(site.own.name);
+    return !is_of_majority(own) && (is_as_late || is_of_majority(*other));
+  });
+}
+
+void remember_dropped_keys(const Site& site) {
+  for (const KeyRing ring = site.key.ring(); const std::string& secret : ring.retired)
+    if (const Path mark = mark_of(site, secret); !std::filesystem::exists(mark)) {
+      create_folders(mark.parent_path());
+      write_file_durably(mark, ByteView());
+    }
+}
+
+void require_undropped_key(const Site& site) {
+  const KeyRing ring = site.key.ring();
+  if (std::filesystem::exists(mark_of(site, ring.lasting_secret(ring.generation()))))
+    fail<BadInput>("{} holds a key that `cluster rekey` has replaced; copy node.key from a worker",
+                   site.cluster.key_file().string());
+}
+
+}  // namespace millrace::coordinator
