@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/error.hpp"
+#include "case/ground_steps.hpp"
 #include "case/precision.hpp"
 #include "case/scales.hpp"
 #include "stepping/columns.hpp"
@@ -76,7 +77,7 @@ void Integrator<Real>::make_step(std::optional<double> size) {
   const auto change = guard_.change();
   pressure_times_ = history_.pressure_times(block.team.layout.scheme);
   if (!shown_.of(history_.step + 1) && std::exchange(history_.inherited, 0) != 0)
-    stepper_.set_inherited(false);
+    stepper_.round_for(history_.ghost_needs());
   double dt = std::min(size.value_or(history_.next_dt), step_size_.longest());
   for (int halvings = 0; !(one_solve_ ? step_one_solve(dt) : step_rk3(dt)); dt /= 2)
     if (++halvings > kMostHalvings) blow_up();
@@ -224,8 +225,10 @@ void Integrator<Real>::guard_scalars(double dt) {
 template <class Real>
 void Integrator<Real>::complete_peaks(double time) {
   peaks_.shear = steepest_shear(settings.grid, now_.means);
-  peaks_.settling = settling_rate(settings, now_.means, stepper_.predicted());
+  peaks_.settling = settling_rate(settings, now_.means, stepper_.predicted(), step_size_.longest());
   peaks_.wall_change = wall_change_rate(settings, time);
+  peaks_.seepage = history_.seepage;
+  peaks_.jolts = rate_for_jolts(settings, time, history_.friction_velocity(settings));
   peaks_.energy_error = history_.energy_error;
   peaks_.gradient = history_.gradient;
   peaks_.eddies = history_.eddies;
@@ -282,6 +285,10 @@ void Integrator<Real>::finish_start() {
   std::ranges::fill(now_.means[kV].inside(), 0.0);
   for (double& u : now_.means[kU].inside()) u -= settings.flow.frame_velocity;
   now_.means.seal();
+  if constexpr (std::is_same_v<Real, double>) {
+    history_.faint_start = has_faint_field(settings, block, now_) ? 1 : 0;
+    stepper_.round_for(history_.ghost_needs());
+  }
   stepper_.fill_ghosts(now_, pressures_.p, history_.time, false);
   if (stepper_.mean_equations().ground) stop_in_ground();
   for (int pass = 0; pass < 2; ++pass) {
@@ -313,11 +320,13 @@ void Integrator<Real>::stop_in_ground() {
 
 // From trials of the first stage, which leave the velocity alone. Without a band the first trial is
 // exact. With one they stay bounded where the instantaneous values do not, as for slip at a wall.
+// Solid ground lets each trial find only a part of what is left.
 template <class Real>
 void Integrator<Real>::find_first_pressure() {
   history_.force = settings.flow.pressure_gradient.value_or(0);
   const double dt = history_.next_dt;
-  for (int trial = 0; trial < kFirstTrials; ++trial) {
+  const int trials = stepper_.mean_equations().ground ? kPassesToStopInGround : kFirstTrials;
+  for (int trial = 0; trial < trials; ++trial) {
     const StageTask task{kStages[0], dt, history_.force, kTakeP, end_of(0, dt)};
     predict({&task, 1}, now_, now_, {other_, task.stage.rate * dt, kTakeP}, dt);
     take_pressure(task.force + correct());
@@ -343,7 +352,7 @@ void Integrator<Real>::read_state(ByteView scalars, ArraySource& arrays) {
   measured_ = true;
   rows_.clear();
   rows_taken_ = 0;
-  stepper_.set_inherited(history_.inherited != 0);
+  stepper_.round_for(history_.ghost_needs());
   now_.means.set_remainders(saved.remainders);
   if (saved.is_split) {
     const auto read = [&](std::string_view name, const BasicView<Real>& to, MeanProfile& profile) {

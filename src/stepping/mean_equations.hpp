@@ -5,6 +5,7 @@
 // Reynolds stress, gathers in their own means, and each projection moves it across.
 #pragma once
 
+#include "base/constant.hpp"
 #include "case/terms/terms.hpp"
 #include "stepping/stage_weights.hpp"
 
@@ -31,7 +32,11 @@ class MeanEquations {
   const std::shared_ptr<const Ground> ground;  // null if there is none
 
  private:
+  double added_by_tables(const StageWeights& weights, double time, const Wall& wall,
+                         Index field) const;
+
   const Case& settings_;
+  const TableEntry checked_ = entry_for(walls);
   WallConditions conditions_;
 };
 

@@ -141,6 +141,21 @@ TEST_P(EachScheme, TheRoundingOfAMeanDoesNotSetTheStepNearRest) {
   }
 }
 
+TEST_P(EachScheme, LayoutsAgreeOnConvectionThatGrowsFromFaintNoise) {
+  Case settings = conduction(301, -1, 1e-10);
+  settings.grid.nx = 32;
+  settings.flow.viscosity = 5e-4;
+  settings.scalars[0].initial.reset();
+  const Outcome cut = simulate(settings, {GetParam(), 100, 2, 2});
+  EXPECT_GT(cut.rows.back().turbulent_energy, 1e-6);
+  EXPECT_LT(distance(simulate(settings, {GetParam(), 100}).arrays, cut.arrays), 1e-12);
+
+  Plan plan{GetParam(), 50, 2, 2};
+  Outcome half = simulate(settings, plan);
+  plan.saved = &half;
+  EXPECT_EQ(distance(simulate(settings, plan).arrays, cut.arrays), 0);
+}
+
 // Any fluctuation would grow.
 TEST_P(EachScheme, TheRoundingOfAMeanDoesNotStartConvection) {
   const Outcome outcome = simulate(conduction(301, -1, 0), {GetParam(), 20, 2});

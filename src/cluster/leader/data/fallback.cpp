@@ -4,6 +4,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/save_points.hpp"
+#include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/state/events.hpp"
@@ -34,6 +35,10 @@ class Scales {
 
   Protection wanted_of(const SavePoint& fallback) const {
     return needs_.wanted_for(dataset_of(cluster_, job_, fallback), fallback.protection);
+  }
+
+  bool is_as_safe(const Dataset* dataset, const SavePoint& fallback) const {
+    return needs_.gives(dataset, wanted_of(fallback));
   }
 
   // A later save that makes it needless, if there is one.
@@ -119,6 +124,11 @@ void note_protection(Cluster& cluster, const Job& job, const std::optional<Datas
   if (dataset == nullptr || !dataset->protection || !had || *had >= *dataset->protection) return;
   had = strongest(*had, *dataset->protection);
   cluster.touch(job.id);
+}
+
+bool may_be_read_again(const Cluster& cluster, const Job& job, const SavePoint& point) {
+  const Dataset* const dataset = dataset_of(cluster, job, point);
+  return dataset != nullptr ? may_return(cluster, *dataset) : !point.save && !job.spec().start;
 }
 
 bool is_held(const Cluster& cluster, const Dataset& dataset) {
@@ -263,6 +273,21 @@ void tend_fallbacks(Cluster& cluster, Job& job) {
     note_protection(cluster, job, point.save, point.protection);
   drop_needless_fallbacks(cluster, job);
   watch_room(cluster, job);
+}
+
+std::optional<JobId> relies_on_fallbacks_of(const Cluster& cluster, const Job& job) {
+  const Scales scales(cluster, job);
+  for (const Job* branch : users_jobs(cluster)) {
+    const std::optional<DatasetId>& start = branch->spec().start;
+    if (branch->deleted || branch == &job || !start || start->job != job.id ||
+        !may_begin_at(branch->next, *start))
+      continue;
+    for (const SavePoint& fallback : job.progress().fallbacks)
+      if (fallback.row.step < start->step && may_be_read_again(cluster, job, fallback) &&
+          !scales.is_as_safe(find(cluster.datasets, *start), fallback))
+        return branch->id;
+  }
+  return std::nullopt;
 }
 
 bool keeps_up_what_is_asked(const Cluster& cluster, const Worker& worker, const Protection& best) {
