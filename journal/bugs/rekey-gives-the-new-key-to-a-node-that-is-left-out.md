@@ -12,6 +12,8 @@ with its ring.
 a peer that has answered a challenge with one of their keys. A coordinator with an old key does not lead, for it would admit
 workers with the leaked one.
 
+The first version wrote the names as they were, and one with a space would have made `node.key` unreadable.
+
 **Test.** `test_the_next_leader_leaves_out_the_same_nodes_and_an_old_key_is_then_refused`, and the test of a stalled change.
 
 **Cost.** A coordinator that was left out needs a copy of `node.key`, as a worker does. One gap remains: whoever has the old key

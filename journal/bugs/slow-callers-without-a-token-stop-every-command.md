@@ -9,6 +9,8 @@
 **Fix.** Heads, bodies and answers have deadlines. A full server closes the oldest connection without a token, or else the oldest
 of whoever has most. Strangers keep an eighth, since every caller is one at first.
 
+At first the handshake and the head had 10 s together. A starved client that opened 240 connections before it used any was cut off.
+
 **Test.** `test_strangers_keep_nobody_out_and_cannot_stay`, `test_a_user_with_every_connection_gives_way_to_another`.
 
 **Cost.** A body that lasts over a minute must come at about 16 KiB a second.

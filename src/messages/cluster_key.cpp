@@ -48,7 +48,13 @@ KeyRing KeyRing::parse(const std::string& text) {
   }
 }
 
-std::string KeyRing::text() const { return Json(*this).dump(); }
+// A secret's file holds plain ASCII without spaces, and a node's name need not.
+std::string KeyRing::text() const {
+  std::string plain;
+  for (const char letter : Json(*this).dump(-1, ' ', true))
+    plain += letter == ' ' ? "\\u0020" : std::string(1, letter);
+  return plain;
+}
 
 const std::string& KeyRing::secret(Index generation) const {
   const Index oldest = oldest_generation();

@@ -166,7 +166,7 @@ def test_nodes_that_are_left_out_of_a_stalled_change_end_up_with_no_working_key(
 def test_the_next_leader_leaves_out_the_same_nodes_and_an_old_key_is_then_refused(machines):
     machines.crash("d")
     machines.await_nodes()
-    Api.leader(machines.cluster).post("/v1/rekey", {"generation": 1, "without": ["d"]})
+    Api.leader(machines.cluster).post("/v1/rekey", {"generation": 1, "without": ["d", "le café"]})
     wait_until(lambda: max(map(machines.stage, COORDINATORS)) > 0)
     machines.crash(*COORDINATORS)
     machines.start(*COORDINATORS, "d")
@@ -190,8 +190,8 @@ def test_a_wrong_key_on_one_coordinator_is_named_and_spreads_to_no_other(machine
     right = json.loads(machines.key(follower).read_text())
     for owner in right["cluster"] ^ 1, right["cluster"]:  # another cluster, and a copy of this one
         machines.crash(follower)
-        machines.key(follower).write_text(
-            json.dumps({**right, "stage": 8, "secrets": ["wrong"], "cluster": owner}))
+        machines.key(follower).write_text(json.dumps(
+            {**right, "stage": 8, "secrets": ["wrong"], "cluster": owner}, separators=(",", ":")))
         machines.start(follower)
         wait_until(lambda: "node.key" in cluster.nodes(name=follower)[0]["note"], 60)
         assert holds_for(2, lambda: all(json.loads(machines.key(name).read_text()) == right

@@ -18,11 +18,11 @@ void ArchivedSince::hear(const Cluster& cluster, const Heartbeat& heartbeat, boo
   if (is_taken) {
     callers_.erase(who);
   } else if (heartbeat.inventory) {
-    Caller& caller = callers_[who] = {cluster.date, *heartbeat.inventory};
+    Caller& caller = callers_[who] = {cluster.steady_date(), *heartbeat.inventory};
     std::ranges::sort(caller.inventory);
     next_look_ = cluster.now;
   } else if (Caller* const caller = find(callers_, who)) {
-    caller->date = cluster.date;
+    caller->date = cluster.steady_date();
   }
 }
 
@@ -67,7 +67,7 @@ void ArchivedSince::give_up(Cluster& cluster) {
   if (cluster.now < next_look_) return;
   next_look_ = cluster.now + heartbeat_seconds(cluster);
   std::erase_if(callers_, [&](const auto& entry) {
-    return cluster.date - entry.second.date > kSilentPeriods * heartbeat_seconds(cluster);
+    return cluster.steady_date() - entry.second.date > kSilentPeriods * heartbeat_seconds(cluster);
   });
   std::erase_if(receipts_, [&](const Receipt& receipt) { return settle(cluster, receipt); });
 }

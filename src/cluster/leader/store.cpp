@@ -98,7 +98,7 @@ void outrun_stored_dates(Cluster& cluster) {
   for (const auto& [id, job] : cluster.jobs) {
     const Progress& progress = job.next.progress;
     if (job.next.attempt) outrun(job.next.attempt->began);
-    outrun(progress.ticket.asked.value_or(job.spec().submitted));
+    outrun(job.next.asked());
     outrun(std::max(progress.ticket.overtaken.value_or(0), progress.shrank_at[1]));
     for (const Generation& generation : progress.kept.generations) outrun(generation.began);
   }
@@ -113,6 +113,7 @@ void load(Cluster& cluster, const StoredState& stored) {
   if (const Bytes* ledger = find(stored.records, std::string(kLedgerKey)))
     cluster.ledger = unpack<Ledger>(*ledger);
   cluster.durable_next_job = cluster.ledger.next_job;
+  cluster.durable_usage = cluster.ledger.usage;
   load_roster(cluster, stored);
   update_storage(cluster);
   for (const auto& [name, bytes] : stored.files)
@@ -166,7 +167,10 @@ bool BatchWriter::write(Singleton which, Batch& batch) {
   if (which == Singleton::ledger) {
     batch.records[std::string(kLedgerKey)] = pack(cluster_.ledger);
     effects_.emplace_back(
-        [this, next_job = cluster_.ledger.next_job] { cluster_.durable_next_job = next_job; });
+        [this, next_job = cluster_.ledger.next_job, usage = cluster_.ledger.usage] {
+          cluster_.durable_next_job = next_job;
+          cluster_.durable_usage = usage;
+        });
   } else {
     cluster_.roster_due = std::numeric_limits<double>::infinity();
     roster_.write(cluster_, batch);

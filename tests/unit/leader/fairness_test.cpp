@@ -23,6 +23,36 @@ TEST(Usage, NoTimeIsLostOrCountedTwiceWhenLeadersCrash) {
   EXPECT_NEAR(world.leader().usage()[0]["machine_hours"].get<double>() * 3600, used, 4);
 }
 
+TEST(Usage, NeverFallsWhenTheLeaderChanges) {
+  World world(4, 1);
+  world.submit(small_case(4, 1'000'000));
+  for (const double seconds : {5.0, 5.5, 6.0, 6.5}) {
+    world.run_for(seconds);
+    const double shown = world.leader().usage()[0]["machine_hours"];
+    const Leader next(world.term() + 1, world.store.state, {}, world.now, world.clock_offset);
+    EXPECT_GT(shown, 0);
+    EXPECT_GE(next.usage()[0]["machine_hours"].get<double>(), shown);
+  }
+}
+
+TEST(Clock, PuttingItBackKeepsTheOrderOfTheQueue) {
+  for (const bool has_new_leader : {false, true}) {
+    World world(1, 1);
+    const Case endless = small_case(1, 1'000'000);
+    const JobId busy = world.submit(endless);
+    world.run_for(10);
+    const JobId early = world.submit(endless);
+    world.clock_offset -= 2 * 3600;
+    has_new_leader ? world.replace_leader(0) : world.leader().set_unix_offset(world.clock_offset);
+    world.run_for(3);
+    const JobId late = world.submit(endless);
+    world.ask("cancel", busy);
+    world.run_for(20);
+    EXPECT_EQ(world.status(early)["state"], "running");
+    EXPECT_EQ(world.status(late)["state"], "queued");
+  }
+}
+
 TEST(Clock, PuttingItBackLeavesSoundSavesSound) {
   World world(4, 1);
   for (auto& [name, machine] : world.machines.all) world.machines.start(machine);

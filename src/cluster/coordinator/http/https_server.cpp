@@ -23,7 +23,7 @@ using boost::system::error_code;
 constexpr std::uint32_t kLargestHead = 16 << 10;
 constexpr std::size_t kLongestAddress = 8 << 10;
 constexpr std::size_t kLongestKey = 256;
-constexpr double kFirstHeadSeconds = 10;  // with the handshake
+constexpr double kOpeningSeconds = 15;  // for the handshake, and again for the first head
 constexpr time_t kIdleSeconds = 60;
 constexpr double kDrainSeconds = 10;
 constexpr double kLeastBytesEachSecond = 16 << 10;
@@ -191,13 +191,15 @@ struct HttpsServer::State {
     const int on = 1;
     ::setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
     set_patience(socket, kIdleSeconds);
-    connection.allow(kFirstHeadSeconds);
+    connection.allow(kOpeningSeconds);
     try {
       boost::beast::flat_buffer input;
       input.reserve(SSL3_RT_MAX_PLAIN_LENGTH);  // Beast reads no more than this has room for
-      if (TlsStream stream(context.get(), socket); stream.handshake())
+      if (TlsStream stream(context.get(), socket); stream.handshake()) {
+        connection.allow(kOpeningSeconds);
         while (Exchange(connection, stream, input, handlers, policy).run())
           connection.allow(kIdleSeconds);
+      }
     } catch (const std::exception&) {
       // Memory ran out, and the client loses only its connection.
     }

@@ -23,7 +23,7 @@ constexpr double kSecondsToRefitEachWorker = 2e-3;
 constexpr double kRespectSparesSeconds = 600;
 
 double seconds_since_asking(const Round& round, const Job& job) {
-  return round.cluster.date - job.progress().ticket.asked.value_or(job.spec().submitted);
+  return round.cluster.steady_date() - job.next.asked();
 }
 
 // Lower goes first: rebuilds and jobs that lost their machines, those that were overtaken, then

@@ -71,6 +71,7 @@ void assign(Cluster& cluster, Job& rebuild, const Job& job, Plan plan) {
                                                               .fewest = fewest,
                                                               .start = job.spec().start,
                                                               .submitted = job.spec().submitted,
+                                                              .clock_lag = job.spec().clock_lag,
                                                               .conversion = job.spec().conversion,
                                                               .rebuild = std::move(plan.task)});
   Progress& progress = rebuild.progress();

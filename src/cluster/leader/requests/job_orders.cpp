@@ -34,7 +34,7 @@ void enqueue(Cluster& cluster, Job& job, const std::string& cause) {
   job.retry_at = kLongAgo;
   become(cluster, job, job.life().with_goal(Goal::run));
   const bool is_out_of_turn = job.run && job.next.attempt->is_for_a_pause;
-  if (!job.run || is_out_of_turn) job.progress().ticket.asked = cluster.date;
+  if (!job.run || is_out_of_turn) job.progress().ticket.asked = cluster.steady_date();
   job.progress().cause = cause;
   become(cluster, job, job.run ? job.life().explained("") : Life());
   if (is_out_of_turn) stop_at_save(cluster, job, Stop::yield, cause);
@@ -188,7 +188,7 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
   if (trial.spec().settings.output != before.output) keep_output_for_shown_steps(job);
   if (job.next.attempt &&
       trial.spec().fewest > std::max(job.spec().fewest, job.next.attempt->machines()))
-    job.progress().ticket.asked = cluster.date;
+    job.progress().ticket.asked = cluster.steady_date();
   job.next.spec = trial.next.spec;
   job.layouts.clear();
   job.move.reset();

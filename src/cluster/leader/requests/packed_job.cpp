@@ -66,6 +66,7 @@ JobSpec spec_in(const Cluster& cluster, const Request& request) {
   spec.request_mark.reset();
   spec.start.reset();
   spec.submitted = cluster.date;
+  spec.clock_lag = cluster.clock_lag;
   spec.revision = 0;
   spec.after = {};
   spec.rebuild.reset();

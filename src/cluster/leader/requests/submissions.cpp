@@ -58,6 +58,7 @@ Json submit(Cluster& cluster, const Request& request) {
                .case_text = field<std::string>(request.body, "case").value_or(""),
                .settings = request.body.at("settings"),
                .submitted = cluster.date,
+               .clock_lag = cluster.clock_lag,
                .after = field<std::string>(request.body, "after").value_or("")};
   spec.request_sum =
       checksum(bytes_of(spec.case_text), field<Index>(request.body, "workers").value_or(0));

@@ -311,8 +311,9 @@ Json usage_view(const Cluster& cluster) {
   Json view = Json::array();
   for (const auto& [user, counts] : users) {
     const Usage* const usage = find(cluster.ledger.usage, user);
+    const Usage* const durable = find(cluster.durable_usage, user);  // a total must never fall
     view.push_back({{"user", user},
-                    {"machine_hours", usage ? usage->seconds / kHour : 0},
+                    {"machine_hours", durable ? durable->seconds / kHour : 0},
                     {"recent_machine_hours", usage ? usage->recent_seconds / kHour : 0},
                     {"workers", counts.workers},
                     {"running", counts.running},

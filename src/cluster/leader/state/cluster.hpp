@@ -407,6 +407,7 @@ struct Cluster {
   std::map<DatasetId, RunningFetch> fetching;  // by the id that a job of this cluster knows
   Ledger ledger;
   bool usage_unwritten = false;
+  std::map<std::string, Usage> durable_usage;
   Index durable_next_job = 1;
   Index requests = 0;  // taken in this term
   Index serial = 0;    // for the ids of uploads, holds and repairs

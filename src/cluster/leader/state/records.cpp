@@ -16,8 +16,8 @@ MILLRACE_JSON(Arithmetic, build, fingerprint)
 MILLRACE_JSON(Author, layout, arithmetic)
 MILLRACE_JSON(RebuildTask, job, author, sizes, datasets)
 MILLRACE_JSON(JobSpec, rebuild, request_terms, request_mark, user, request_id, request_sum,
-              file_name, case_text, settings, wanted, fewest, start, submitted, revision, left_over,
-              after, conversion, start_report, all_planes, archived_probes)
+              file_name, case_text, settings, wanted, fewest, start, submitted, clock_lag, revision,
+              left_over, after, conversion, start_report, all_planes, archived_probes)
 MILLRACE_JSON(Member, name, boot_id, mesh, joined)
 MILLRACE_JSON(PlannedTakeover, successors, cause, ordered, is_for_speed, then_saves)
 MILLRACE_JSON(TakeoverSummary, attempt, date, step, came, went, cause, seconds)

@@ -75,8 +75,9 @@ struct JobSpec {
   Index left_over = 0;             // of those wanted, because the job is faster without them
   std::optional<DatasetId> start;  // an upload, or a parent's save
   double submitted = 0;
-  Index revision = 0;  // rises with each change that a running solver would have to know
-  JobId after;         // the job that must finish first; cleared once it has
+  double clock_lag = 0;  // then, as in Cluster; the sum of the two is a steady date
+  Index revision = 0;    // rises with each change that a running solver would have to know
+  JobId after;           // the job that must finish first; cleared once it has
   std::optional<Conversion> conversion;  // of a parent's save, kept since the parent may be deleted
   // Set with `start`. Releases up to 0.3.0 kept none, and a client may send none with an upload.
   std::optional<StartReport> start_report;
@@ -144,7 +145,8 @@ struct End {
 struct Ticket {
   // The attempt that used up the job's last ticket. Any since then have only caught up.
   Attempt number;
-  // The date of the last resume, extension or resize beyond what it had, if there has been one.
+  // The steady date of the last resume, extension or resize beyond what it had, if there has been
+  // one.
   std::optional<double> asked;
   // The steady date when it was first overtaken as the head of the queue, if it has been.
   std::optional<double> overtaken;
@@ -312,6 +314,8 @@ struct JobRecord {
 
   // The row that its log in memory begins with. A rebuild logs none.
   Row first_row() const { return spec && spec->rebuild ? Row{} : progress.saved_row; }
+  // The steady date from which its wait in the queue counts.
+  double asked() const { return progress.ticket.asked.value_or(spec->submitted + spec->clock_lag); }
 };
 
 struct DatasetRecord {
