@@ -9,6 +9,8 @@
 **Fix.** An answer takes its share of three million values before its rows are read, and keeps it until it has been sent. Other
 long answers have a budget of bytes, and large bodies count as transfers.
 
+The budget alone left a peak of 827 MB, so the text is also written row by row.
+
 **Test.** `test_many_readers_of_rows_take_little_more_memory_than_a_few`.
 
 **Cost.** Beyond the budget, requests wait or are postponed.

@@ -59,6 +59,14 @@ Json await_row(const Call& call, Step first, double deadline) {
   fail<Unavailable>("job {} is being deleted", call.arguments.at(0));
 }
 
+// Row by row, since a tree of them all would take several times their text.
+HttpResponse with_rows(const Json& position, const std::vector<Row>& rows) {
+  std::string text = R"({"rows":[)";
+  for (const Row& row : rows)
+    text.append(&row == rows.data() ? "" : ",").append(json_response(row).body);
+  return {200, std::move(text) + "]," + json_response(position).body.substr(1)};
+}
+
 // Unlike the planner's warnings, this depends on how many workers the cluster has.
 std::optional<std::string> spares_warning(const Call& call, const JobId& job) {
   const auto status =
@@ -156,10 +164,8 @@ HttpResponse show_rows(const Call& call) {
     if (has_all && call.request.query.find("columns")->second != "all")
       throw HttpError(400, "columns can only be all");
     answer["rows"] = Json::binary(has_all ? pack_rows(rows) : pack_plain_rows(rows));
-  } else {
-    answer["rows"] = rows;
   }
-  HttpResponse response = binary ? cbor_response(answer) : json_response(answer);
+  HttpResponse response = binary ? cbor_response(answer) : with_rows(answer, rows);
   response.share = std::move(share);
   return response;
 }
