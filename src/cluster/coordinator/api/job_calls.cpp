@@ -9,6 +9,7 @@ namespace {
 constexpr Index kMostRows = 10'000;
 constexpr Index kMostBinaryRows = 100'000;
 constexpr Index kMostValuesInRows = 2'000'000;  // a farm's rows have hundreds of columns
+constexpr Index kMostUncountedValues = 2'000;
 constexpr double kLongestWaitSeconds = 30;
 constexpr Seconds kStateInterval(0.1);
 
@@ -40,7 +41,8 @@ Json await_row(const Call& call, Step first, double deadline) {
   const Json state = status.at("state");
   if (state == "finished" || state == "failed" || state == "cancelled") return status;
   while (status.at("step").get<Step>() < first && status.at("state") == state &&
-         monotonic_seconds() < deadline && !leadership.is_over()) {
+         monotonic_seconds() < deadline && !leadership.is_over() &&
+         !call.request.dismissed.stop_requested()) {
     // The log runs ahead of the status by the commit in flight, so it counts only once that ends.
     leadership.await_commit(kStateInterval, [&, commits = leadership.commits()] {
       return leadership.commits() > commits && leadership.rows().last(call.arguments[0]) >= first;
@@ -55,6 +57,14 @@ Json await_row(const Call& call, Step first, double deadline) {
   for (int look = 0; look < 20; ++look, std::this_thread::sleep_for(kStateInterval))
     job_view(call, &Leader::position);  // throws 404 once it has gone
   fail<Unavailable>("job {} is being deleted", call.arguments.at(0));
+}
+
+// Row by row, since a tree of them all would take several times their text.
+HttpResponse with_rows(const Json& position, const std::vector<Row>& rows) {
+  std::string text = R"({"rows":[)";
+  for (const Row& row : rows)
+    text.append(&row == rows.data() ? "" : ",").append(json_response(row).body);
+  return {200, std::move(text) + "]," + json_response(position).body.substr(1)};
 }
 
 // Unlike the planner's warnings, this depends on how many workers the cluster has.
@@ -118,7 +128,12 @@ HttpResponse show_job(const Call& call) {
       call, &Leader::status, call.request.query.contains("brief") ? Detail::brief : Detail::whole));
 }
 
-HttpResponse show_logs(const Call& call) { return json_response(job_view(call, &Leader::logs)); }
+// Events are otherwise stored late, and one that has been shown must outlast this leader.
+HttpResponse show_logs(const Call& call) {
+  const Json logs = job_view(call, &Leader::logs);
+  const Reply reply = call.ask("store_events", call.arguments.at(0), Json::object());
+  return reply.status == 200 ? json_response(logs) : response_for(reply);
+}
 
 HttpResponse show_rows(const Call& call) {
   const auto format = call.request.query.find("format");
@@ -132,21 +147,27 @@ HttpResponse show_rows(const Call& call) {
 
   Json answer = await_row(call, first, monotonic_seconds() + wait);
   Step last = std::min(answer.at("step").get<Step>(), first + (limit - 1));
+  Index values = 0;
   for (const Row& row :
-       call.leadership.rows().read(call.arguments[0], first, std::min(first, last)))
+       call.leadership.rows().read(call.arguments[0], first, std::min(first, last))) {
     last = std::min(last, first + (kMostValuesInRows / row.columns() - 1));
+    values = (last - first + 1) * row.columns();
+  }
+  std::shared_ptr<void> share;
+  if (values > kMostUncountedValues)
+    share = call.row_values.take(call.user, values, call.request.dismissed);
   const std::vector<Row> rows = call.leadership.rows().read(call.arguments[0], first, last);
 
   if (std::ssize(rows) < last - first + 1) await_deletion(call);
-  if (!binary) {
-    answer["rows"] = rows;
-    return json_response(answer);
+  if (binary) {
+    const bool has_all = call.request.query.contains("columns");
+    if (has_all && call.request.query.find("columns")->second != "all")
+      throw HttpError(400, "columns can only be all");
+    answer["rows"] = Json::binary(has_all ? pack_rows(rows) : pack_plain_rows(rows));
   }
-  const bool has_all = call.request.query.contains("columns");
-  if (has_all && call.request.query.find("columns")->second != "all")
-    throw HttpError(400, "columns can only be all");
-  answer["rows"] = Json::binary(has_all ? pack_rows(rows) : pack_plain_rows(rows));
-  return cbor_response(answer);
+  HttpResponse response = binary ? cbor_response(answer) : with_rows(answer, rows);
+  response.share = std::move(share);
+  return response;
 }
 
 }  // namespace millrace::coordinator
