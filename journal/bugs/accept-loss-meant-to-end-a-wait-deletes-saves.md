@@ -6,7 +6,7 @@
 
 **Cause.** One request had two meanings, and the leader chose by its state when the request arrived.
 
-**Fix.** The request says which it means, each piece of advice names its option, and an order that no longer fits is refused. Always requiring an option would be simpler, but would break the documented restore of a lone coordinator under running workers. So an order without one still deletes, but only where it plainly means that: this leader has given no such advice, and either it has shown the administrator its complaint, or a worker that was running all along refutes it. The first condition alone would not outlast a change of leader.
+**Fix.** The request says which it means, each piece of advice names its option, and an order that no longer fits is refused. Always requiring an option would be simpler, but would break the documented restore of a lone coordinator under running workers. So an order without one still deletes, but only where it plainly means that: this leader has given no such advice, and either it has shown the administrator its complaint, or no earlier term has passed without a commit, as a waiting one does. The first version asked instead for a worker that had been running all along. A model that tested the fix froze the workers and changed the leader, and the plain order deleted the save again.
 
 **Test.** `RollCall.AnOrderToEndAWaitDeletesNothingOnceAWorkerHasShownNewerRecords` and `test_an_order_to_end_a_wait_deletes_no_save`.
 

@@ -6,9 +6,9 @@
 
 **Cause.** Every mark of an earlier era counted as given up, even one that was made after the loss had been accepted.
 
-**Fix.** A mark has a date, and an era has the date up to which it gave the earlier ones up. A later mark refutes the leader. The date of acceptance is at least that of every mark heard, so a wrong clock can cost another `accept-loss`, but not an endless series.
-Comparing counts of commits would need no clock. It was dropped, because a worker that was off during `accept-loss` often has a slightly later mark than the others, and would stop the cluster again.
+**Fix.** A mark has a date, which rises with each commit. `accept-loss` gives up the marks up to the latest that has been heard, and a later one refutes the leader again.
+The first version gave up all until the date of the order, so that a worker which was off could never stop the cluster again. A model that tested it left the real cluster idle after the drill. Its marks stayed older than the order, and the save was deleted.
 
-**Test.** `Timeline.ALossThatWasAcceptedInADrillGivesUpNothingSavedAfterIt`.
+**Test.** `Timeline.ALossThatWasAcceptedInADrillGivesUpNothingThatTheDrillDidNotSee`.
 
-**Cost.** Two more numbers in each mark. Marks of 0.4.0 read them as 0.
+**Cost.** If the worker with the latest mark was off during `accept-loss`, its return needs another. Marks have more numbers, which those of 0.4.0 read as 0.

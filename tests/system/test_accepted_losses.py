@@ -63,9 +63,13 @@ def test_an_order_to_end_a_wait_deletes_no_save(start_cluster, case, tmp_path, w
 
         if workers == "off":
             nodes.start(*nodes.workers)
+            nodes.wait_for_refusal("older than those seen")
         else:
+            nodes.kill(lone)
             nodes.signal(signal.SIGCONT, *nodes.workers)
-        nodes.wait_for_refusal("older than those seen")
+            nodes.start(lone)
+            log = cluster.folder / "logs" / f"{lone}.log"
+            wait_until(lambda: "older than those seen" in log.read_text())
         for options in [], ["--keep-saves"]:
             refusal = cluster.command("cluster", "accept-loss", *options, status=2).stderr
             assert "--delete-saves" in refusal

@@ -19,8 +19,6 @@ constexpr Index kBlocksToChooseFrom = 9973;  // a prime, so that no round interv
 const std::string kMarkKey = "mark";
 const std::string kPastKey = "past";
 
-Index microseconds(double date) { return static_cast<Index>(1e6 * date); }
-
 }  // namespace
 
 void Timeline::load(const StoredState& stored, Records records) {
@@ -50,12 +48,13 @@ void Timeline::load(const StoredState& stored, Records records) {
 
 void Timeline::stamp(Batch& batch) {
   if (written_ == past_.back()) batch.records[kPastKey] = pack(past_);
-  written_ = {cluster_.era,
-              written_.commit + 1,
-              cluster_.author,
-              cluster_.ledger.next_job,
-              microseconds(cluster_.date),
-              given_up_to_};
+  written_ = {.era = cluster_.era,
+              .commit = written_.commit + 1,
+              .author = cluster_.author,
+              .next_job = cluster_.ledger.next_job,
+              .term = cluster_.term,
+              .date = std::max(written_.date + 1, static_cast<Index>(1e6 * cluster_.date)),
+              .given_up_to = given_up_to_};
   batch.records[kMarkKey] = pack(written_);
 }
 
@@ -92,7 +91,6 @@ Timeline::Standing Timeline::take_testimony(const Heartbeat& heartbeat) {
   if (ahead_.insert(heartbeat.info.name).second && ahead_.size() == 1 && !is_damaged_)
     cluster_.notes.push_back(complaint());
   expect_back(cluster_, heartbeat.info);
-  if (heartbeat.term > 0) has_running_refuter_ = true;
   latest_era_ = std::max(latest_era_, mark.era);
   latest_job_ = std::max(latest_job_, mark.next_job);
   latest_date_ = std::max(latest_date_, mark.date);
@@ -132,7 +130,8 @@ std::string Timeline::appeal() const {
 
 std::optional<std::string> Timeline::objection(std::optional<bool> deletes, bool was_warned) const {
   // An order that does not say so means deletion only where there has been no wait for it to end.
-  const bool is_plain = !has_appealed_ && (was_warned || has_running_refuter_);
+  // A leader that waits commits nothing, so a term without a mark may have had one.
+  const bool is_plain = !has_appealed_ && (was_warned || cluster_.term == written_.term + 1);
   if (is_behind() && !deletes.value_or(is_plain))
     return "nothing was done, because going on would now delete saves: " + complaint();
   if (lacks_witnesses() && deletes.value_or(false))
@@ -160,9 +159,8 @@ bool Timeline::accept_loss() {
   if (!is_behind()) return was_waiting;
   cluster_.notes.emplace_back("the administrator has accepted the loss of the newer records");
   cluster_.era = ++latest_era_;
-  given_up_to_ = std::max({given_up_to_, latest_date_, microseconds(cluster_.date)});
+  given_up_to_ = std::max({given_up_to_, latest_date_, written_.date});
   ahead_.clear();
-  has_running_refuter_ = false;
   if (std::exchange(is_damaged_, false)) cluster_.touch(Singleton::roster);
   for (auto& [id, job] : cluster_.jobs) {
     if (job.run) fail_attempt(cluster_, job, "the cluster went back to older records");

@@ -72,8 +72,7 @@ class Timeline {
   std::set<NodeName> heard_;
   RollCall roll_call_;
   std::set<NodeName> ahead_;
-  Index latest_era_ = 0;              // among those
-  bool has_running_refuter_ = false;  // which would have called any earlier leader of these records
+  Index latest_era_ = 0;  // among those
   mutable bool has_appealed_ = false;
   Index latest_job_ = 0;
   Index latest_date_ = 0;

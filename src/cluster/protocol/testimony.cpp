@@ -4,7 +4,7 @@
 
 namespace millrace::inline protocol {
 
-MILLRACE_JSON(Mark, era, commit, author, next_job, date, given_up_to)
+MILLRACE_JSON(Mark, era, commit, author, next_job, term, date, given_up_to)
 MILLRACE_JSON(Testimony, mark, ages, is_lost)
 
 }  // namespace millrace::inline protocol

@@ -18,10 +18,10 @@ struct Mark {
   // because records that go back in time use the terms' numbers again.
   Index author = 0;
   Index next_job = 0;  // the number that the next job would get
-  // In microseconds, and 0 from 0.4.0: when it was committed, and the date up to which the
-  // administrator has given up the earlier eras.
-  Index date = 0;
-  Index given_up_to = 0;
+  // The rest are 0 from 0.4.0.
+  Index term = 0;         // the author's number
+  Index date = 0;         // of the commit, in microseconds
+  Index given_up_to = 0;  // the latest date among the marks whose loss has been accepted
   auto operator<=>(const Mark&) const = default;
 };
 

@@ -227,25 +227,30 @@ TEST_F(Timeline, OnlyTheAdministratorsWordGivesUpWhatIsNewer) {
   EXPECT_EQ(world.ask("accept-loss", "").body["accepted"], false);
 }
 
-TEST_F(Timeline, ALossThatWasAcceptedInADrillGivesUpNothingSavedAfterIt) {
-  cut_power();
-  const Store real = latest;
+TEST_F(Timeline, ALossThatWasAcceptedInADrillGivesUpNothingThatTheDrillDidNotSee) {
   const auto start_on = [&](const Store& store) {
     world.store = store;
     world.seen.clear();
     start_workers();
     world.run_for(30);
   };
+  const auto set_marks = [&](const Mark& mark) {
+    for (auto& [name, machine] : world.machines.all) machine.mark = mark;
+  };
+  const Mark copied = world.machine(0).mark;
+  world.run_for(30);
+  cut_power();
+  const Mark real = world.machine(0).mark;
+  const auto before = disks();
+
+  set_marks(copied);
   start_on(backup);
   for (auto& [name, machine] : world.machines.all) world.machines.stop(machine);
   ASSERT_EQ(world.ask("accept-loss", "", {{"delete_saves", true}}).body["accepted"], true);
   cut_power();
-  const Store drilled = latest;
 
-  start_on(real);
-  cut_power();
-  const auto before = disks();
-  start_on(drilled);
+  set_marks(real);
+  start_on(Store(latest));
   EXPECT_THAT(world.leader().complaint().value_or(""), HasSubstr("older than"));
   EXPECT_EQ(disks(), before);
 }
