@@ -24,6 +24,9 @@ if(MILLRACE_SANITIZE)
   if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
     # As shared libraries the two runtimes do not share log_path, by which tests find reports.
     add_link_options(-static-libasan -static-libubsan)
+    if(MILLRACE_SANITIZE MATCHES "thread")
+      add_compile_options(-Wno-tsan)  # of Asio's fences
+    endif()
   endif()
 endif()
 
