@@ -40,6 +40,23 @@ is_there() {
   fi
 }
 
+# until_a_part_fails ROUND COMMAND... The round is then in vain, and its other parts may wait for
+# lost data without end.
+until_a_part_fails() {
+  local command watcher status=0
+  "${@:2}" &
+  command=$!
+  {
+    until (($(count_of "$1"/*.failed))); do sleep 2; done
+    sleep 5  # for it to say why, if it fails too
+    kill -KILL "$command"
+  } > /dev/null 2>&1 &
+  watcher=$!
+  wait "$command" 2> /dev/null || status=$?
+  disown "$watcher" 2> /dev/null && kill -KILL "$watcher" 2> /dev/null
+  return "$status"
+}
+
 # take_parts ROUND COUNT WORDS... runs `millrace WORDS --part K/COUNT`, first for this node's own
 # part and then for those that follow it, until it comes to one that another has taken. So the parts
 # of absent nodes are done too. A file in the folder ROUND tells that a part is taken, or has ended.
@@ -52,7 +69,8 @@ take_parts() {
     part=$(((first + turn) % count + 1))
     if (set -C && : > "$round/$part.taken") 2> /dev/null; then
       has_taken=1 outcome="done"
-      remarks=$(millrace "${@:3}" --part "$part/$count" 2>&1 > "$round/$part.said") || outcome=failed
+      remarks=$(until_a_part_fails "$round" millrace "${@:3}" --part "$part/$count" 2>&1 \
+        > "$round/$part.said") || outcome=failed
       [[ -z $remarks || $remarks == *"waits for the pack's other parts"* ]] || say "$remarks"
       : > "$round/$part.$outcome"
     elif ((has_taken)); then
@@ -386,7 +404,7 @@ restart_cluster() {
   for i in 0 1 2; do
     grep -qxF -- "${heads[i]}" <<< "$here" || continue
     answer=$("${on_nodes[@]}" --nodes=1 --ntasks=1 --nodelist="${heads[i]}" \
-      "$self" is_there "$data/coordinator") || answer=
+      "$self" is_there "$data/coordinator/etcd/member/snap/db") || answer=
     case ${answer##*[!a-z]} in  # a site may label the line, or print others before it
       yes) found+=("$i") ;;
       no) ;;
@@ -504,7 +522,7 @@ export_all() {
   if ((status == 0)) && [ "$packed_step" != "$began_at" ]; then
     while is_alive "$exporter" && ! has_had "$time_notice"; do sleep 0.2; done
     end=$(SLURM_TIME_FORMAT=%s squeue --noheader --jobs="$task" --format=%e) && [[ $end =~ ^[0-9]+$ ]] || end=0
-    while is_alive "$exporter" && (($(date +%s) < end - 30)); do sleep 0.2; done
+    while is_alive "$exporter" && (($(date +%s) < end - 60)); do sleep 0.2; done
     if kill -KILL "$exporter" 2> /dev/null; then
       status=124
       return

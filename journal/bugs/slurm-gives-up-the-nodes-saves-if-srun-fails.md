@@ -18,6 +18,8 @@
 
 Going through that list showed one more. A kill between the change of packs and the new note made the next allocation think that a user had changed the pack. The note now names both packs during the change.
 
+The first version asked only for a coordinator's folder. A model that tested it removed the files and left the folders, as a site's cleaner does, and the allocation failed after ten minutes. It now asks for the database.
+
 **Test.** `test_saves_outlast_an_allocation_that_slurm_ends_at_any_of_its_steps`.
 
 **Cost.** An allocation that gets no answer ends with status 1, and must be submitted again unless Slurm requeues it.

@@ -52,10 +52,11 @@ esac""",
 }
 # It notes which task moves each part, and cannot pack part 2 while there is a file named `full`.
 # It does not begin to unpack or export while there is one named `slow`. While there is one named
-# `late`, only the first node's worker starts.
+# `late`, only the first node's worker starts. With `stuck`, part 3 of a pack never ends.
 MILLRACE = f"""#!/bin/bash
 [[ $* != *--part* ]] || echo "$1 ${{*: -1}} $SLURM_PROCID" >> "$STATE/parts"
 [[ $1 != pack || ${{*: -1}} != 2/* || ! -e $STATE/full ]] || exit 1
+while [[ $1 == pack && ${{*: -1}} == 3/* && -e $STATE/stuck ]]; do sleep 0.1; done
 echo "$1" >> "$STATE/commands"
 while [[ $1 =~ unpack|export && -e $STATE/slow ]]; do sleep 0.1; done
 while [[ $1 == worker && $SLURM_PROCID != 0 && -e $STATE/late ]]; do sleep 0.1; done
@@ -195,6 +196,13 @@ def test_a_pack_that_fails_replaces_none_and_the_saves_stay(allocation, case, tm
         "part-1-of-2.index", "part-2-of-2.index"]
     assert list(tmp_path.glob("scratch/**/*.shard"))
     assert "no pack has the last save" in (tmp_path / "log").read_text()
+
+
+def test_a_part_that_waits_is_ended_once_another_has_failed(allocation, case, tmp_path):
+    for name in "full", "stuck":
+        (tmp_path / name).touch()
+    assert status_of(allocation(case(), tmp_path / "out")) == 1
+    assert (tmp_path / "out" / "saves-on-nodes").exists()
 
 
 def kill_all(script):
@@ -350,11 +358,13 @@ def test_a_whole_pack_is_used_although_a_hung_node_kept_the_script_waiting(
     assert end_with_a_notice(allocation(case(**ENDLESS), out), out, "cluster-7.1") >= shown
 
 
-@pytest.mark.parametrize("lost", ["*/millrace-*", "*/millrace-*/worker/**/save-*"])
+@pytest.mark.parametrize("lost", ["*/millrace-*", "*/millrace-*/worker/**/save-*", "files"])
 def test_a_job_goes_on_without_a_save_that_is_gone(allocation, case, tmp_path, lost):
     leave_a_save(allocation, case, tmp_path, "it is killed")
     for folder in list((tmp_path / "scratch").glob(lost)):
         shutil.rmtree(folder)
+    if lost == "files":
+        subprocess.run(["find", tmp_path / "scratch", "-type", "f", "-delete"], check=True)
     assert status_of(allocation(case(), tmp_path / "out")) == 0
     assert "cannot be read from these nodes" in (tmp_path / "log").read_text()
 
