@@ -6,7 +6,7 @@ SANITIZE ?=
 STRICT ?= OFF
 export ASAN_OPTIONS ?= detect_stack_use_after_return=1
 
-.PHONY: all demo test lint package clean
+.PHONY: all demo test sanitized sanitized-part lint package clean
 .NOTPARALLEL:
 
 # $(call configure,TESTS_ON_OR_OFF)
@@ -30,6 +30,15 @@ test:
 	ctest --test-dir $(BUILD) -j $$(( $(JOBS) / 2 + 1 )) --output-on-failure --no-tests=error
 	MILLRACE=$(abspath $(BUILD))/millrace MILLRACE_SANITIZE=$(SANITIZE) \
 		$(PYTHON) -m pytest -q -n $$(( $(JOBS) / 3 + 2 )) $(if $(SANITIZE),-m "not measures_resources")
+
+sanitized:
+	$(MAKE) sanitized-part BUILD=$(BUILD)-asan SANITIZE=address,undefined STRICT=OFF
+	$(MAKE) sanitized-part BUILD=$(BUILD)-tsan SANITIZE=thread STRICT=OFF
+
+sanitized-part:
+	@scripts/install_dependencies.sh build test
+	@$(call configure,ON)
+	scripts/sanitized_tests.sh $(BUILD) $(JOBS) $(SANITIZE)
 
 lint:
 	@scripts/install_dependencies.sh build test lint
