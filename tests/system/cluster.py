@@ -81,8 +81,9 @@ def figures_in(page):
 
 
 def heed_ctrl_c():
-    """A script's background commands, and so their children, begin with SIGINT ignored."""
-    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    """A script's background commands begin with SIGINT ignored, and those of nohup with SIGHUP."""
+    for number in signal.SIGINT, signal.SIGHUP:
+        signal.signal(number, signal.SIG_DFL)
 
 
 @contextlib.contextmanager
