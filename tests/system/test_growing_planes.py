@@ -6,13 +6,14 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 
 import h5py
 import numpy as np
 import pytest
 import xarray as xr
 
-from cluster import BINARY, millrace
+from cluster import BINARY, ROOT, millrace
 
 PLANE = "planes/x_1.h5"
 FIRST, LAST = 173, 180  # steps; the first fill 17 MB
@@ -85,6 +86,17 @@ def test_a_plane_that_another_has_open_or_linked_is_replaced(archive, tmp_path):
         archive.go_on()
         assert len(file["u"][...]) == FIRST
     assert archive.is_whole() and archive.was_copied()
+
+
+def test_python_sees_the_new_records_of_a_plane_that_it_still_has_open(archive):
+    script = """import millrace, sys
+first = millrace.Results(sys.argv[1]).planes("x_1")
+again = millrace.Cluster(sys.argv[2]).job(1).export(sys.argv[1]).planes("x_1")
+print(len(first.u.values), len(again.u.values), again.u[-1].values.any())"""
+    assert subprocess.check_output(
+        [sys.executable, "-c", script, archive.path.parents[1], archive.cluster.folder], text=True,
+        env={**os.environ, "HDF5_USE_FILE_LOCKING": "FALSE", "MILLRACE": BINARY,
+             "PYTHONPATH": ROOT / "python"}) == f"{FIRST} {LAST} True\n"
 
 
 def test_a_kill_at_any_write_loses_nothing(archive, library, without_locks):
@@ -240,9 +252,9 @@ def test_a_frozen_archive_that_has_lost_its_lock_harms_nothing(archive, frozen):
     assert archive.is_whole() and archive.was_copied()
 
 
-def test_the_probes_table_grows_in_place(case, tmp_path):
-    path, inodes = case(output={"probes": [[1.0, 0.0, 0.3]]}), set()
-    for steps in 4, 8:
+def test_the_probes_files_grow_in_place(case, tmp_path):
+    path, inodes = case(output={"probes": [[n / 200, 0.0, 0.3] for n in range(1000)]}), set()
+    for steps in 70, 72:
         millrace("run", path, "--out", tmp_path / "out", "--set", f"time.steps={steps}")
-        inodes.add((tmp_path / "out" / "probes.csv").stat().st_ino)
-    assert len(inodes) == 1
+        inodes |= {file.stat().st_ino for file in tmp_path.glob("out/probes.*")}
+    assert len(inodes) == 2

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "analysis/statistics/own_heights.hpp"
+#include "analysis/statistics/pulse.hpp"
 #include "analysis/statistics/series.hpp"
 
 namespace millrace::inline analysis {
@@ -24,11 +25,17 @@ struct ScalarStore {
   double rounding;
 };
 
+// Takes a pulsation out of the flow and the stress. `windows` end with the pieces of `pulse`.
+std::vector<WindowTotals> levelled(std::vector<WindowTotals> totals,
+                                   std::span<const Window> windows, const PulseFit& pulse,
+                                   const Case& settings);
+
 class Course {
  public:
   Course() = default;
-  // Each window has a weight, and totals over all heights.
-  Course(const Case& settings, std::vector<double> weights, std::vector<WindowTotals> windows);
+  // The case is held within the span. Each window has a weight, and totals over all heights.
+  Course(const Case& settings, bool is_sheared, std::vector<double> weights,
+         std::vector<WindowTotals> windows);
 
   Series series_of(const auto& value) const {
     Series series{weights_};

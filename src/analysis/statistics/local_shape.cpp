@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "case/terms/forces.hpp"
 #include "grid/kept_heights.hpp"
 
 namespace millrace::inline analysis {
@@ -40,6 +41,14 @@ std::array<Index, 2> LocalShape::factors_of(Index product) {
   return {other <= kOfW ? other : scalar, scalar};
 }
 
+bool LocalShape::is_about_level(const Case& settings, const Windows& windows, Index scalar) const {
+  const ScalarSettings& given = settings.scalars[scalar];
+  if (!windows.has_levels || given.values[0] || given.values[1]) return false;
+  const auto varies = [](const terms::MappedForce& force) { return force.factor.varies(); };
+  return wanted.phases == 1 ||
+         (!given.has_unsteady_walls() && std::ranges::none_of(terms::Forces::of(settings), varies));
+}
+
 // The heights are shared out along each axis that is not kept.
 Box LocalShape::places_of(const Layout& layout, Rank rank) const {
   const Index x_place = layout.x_place(rank), z_place = layout.z_place(rank);
@@ -52,9 +61,9 @@ Box LocalShape::places_of(const Layout& layout, Rank rank) const {
   return own;
 }
 
-Index LocalShape::most_values_of_rank(const Layout& layout) const {
+double LocalShape::most_values_of_rank(const Layout& layout) const {
   const Index sharing = (wanted.keeps_x ? 1 : layout.in_x()) * (wanted.keeps_z ? 1 : layout.in_z());
-  return width * std::min(ceil_div(ny, sharing), places.y.size()) *
+  return static_cast<double>(width) * std::min(ceil_div(ny, sharing), places.y.size()) *
          ceil_div(places.z.size(), layout.in_z()) * ceil_div(places.x.size(), layout.in_x());
 }
 

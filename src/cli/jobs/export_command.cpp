@@ -1,4 +1,5 @@
 #include <charconv>
+#include <cmath>
 
 #include "cli/client_command.hpp"
 #include "cli/commands.hpp"
@@ -7,6 +8,7 @@
 #include "cli/jobs/run_folder.hpp"
 #include "cli/jobs/s3_output.hpp"
 #include "cluster/client/held_job.hpp"
+#include "cluster/client/row_stream.hpp"
 
 namespace millrace::inline cli {
 namespace {
@@ -53,6 +55,8 @@ ExportOptions options_for(const ExportRequest& request, const Grid& grid) {
     throw BadInput("--precision must be single or double");
   if (request.chunked) options.storage = hdf5::Storage::chunked;
   if (request.compress) options.storage = hdf5::Storage::compressed;
+  if (std::isnan(request.from_time.value_or(0)) || std::isnan(request.to_time.value_or(0)))
+    throw BadInput("--from-time and --to-time must be numbers");
   if (request.from_time && request.to_time && *request.from_time >= *request.to_time)
     throw BadInput("--from-time must be before --to-time");
   if (const auto& box = request.box; !box.empty()) {
@@ -145,7 +149,7 @@ void export_to_s3(const ExportRequest& request, Client& client, const std::strin
                  .folder = checksum(bytes_of(s3.address()))};
   Index step = 0;
   with_held_job(client, id, part, HeldFor::results, part ? turn : Try{}, [&](HeldJob& job) {
-    require_same_job(status, job.status());
+    require_same_job(id, status.at("submitted"), job.status());
     s3.note(job.status().at("saved_step"), job.status());
     s3.place().write_whole(".tried-" + name, {});
     export_held(request, s3.folder(), job, lock, part);

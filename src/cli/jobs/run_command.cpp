@@ -37,13 +37,20 @@ struct RunOptions {
   Repeated sets;
 };
 
+// Empty if the folder has no run yet.
+std::string begun_text(const Path& out) {
+  return RunRecord::read(RunCluster::record_in(RunCluster::folder_in(out)))
+      .value_or(RunRecord{})
+      .case_text;
+}
+
 class Run {
  public:
   // Checks all that can be checked before anything is made or started.
   explicit Run(const RunOptions& options)
       : options_(options),
         input_(case_with(options.case_file, read_case_text(options.case_file), options.workers,
-                         options.sets)),
+                         options.sets, begun_text(options.out))),
         cluster_(RunCluster::folder_in(options.out), give_up_if_interrupted),
         record_file_(RunCluster::record_in(cluster_.folder().path)) {
     load_record();
@@ -277,6 +284,17 @@ class Run {
     if (const Index saved = status.at("saved_step"); status.at("step") > saved)
       fail("steps {} to {} could not be saved; run the same command again to compute them anew",
            saved + 1, status.at("step").get<Index>());
+    try {
+      tell_of_end(status);
+    } catch (const std::system_error&) {
+      if (interrupts() == 0) throw;
+    }
+    // The same interrupt may have ended the reader of a pipe, or closed the terminal.
+    if (interrupts() > 0 && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0))
+      std::clearerr(stdout);
+  }
+
+  void tell_of_end(const Json& status) const {
     fmt::print("{} at step {}, time {:.6g}{}\n",
                status.at("state") == "finished" ? "Finished" : "Saved",
                status.at("saved_step").get<Index>(), status.at("saved_time").get<double>(),

@@ -59,7 +59,7 @@ HeldJob::HeldJob(const Client& client, std::string job, const std::optional<Part
       holder_([this](const std::stop_token& stop) { keep_holding(stop); }) {}
 
 void HeldJob::keep_holding(const std::stop_token& stop) {
-  if (request_.contains("pack")) request_["edition"] = edition();
+  request_["contents"] = held_.value("contents", Json());
   for (bool release = false; !release;) {
     release = !pause_unless_stopped(stop, kRenewalInterval);
     const bool is_done = release && !has_failed_;
@@ -126,12 +126,6 @@ Json HeldJob::leaders_records() const {
 }
 
 Manifest HeldJob::manifest(const DatasetId& id) { return manifest_of(*transfer_, id); }
-
-void require_same_job(const Json& earlier, const Json& status) {
-  if (earlier.at("submitted") != status.at("submitted"))
-    fail<BadInput>("job {} is gone, and the cluster has given its id to another",
-                   status.at("job").get<std::string>());
-}
 
 void with_held_job(const Client& client, const std::string& job, const std::optional<Part>& part,
                    HeldFor purpose, Try turn, const std::function<void(HeldJob&)>& use) {

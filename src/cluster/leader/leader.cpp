@@ -11,6 +11,7 @@
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/dispatch/dispatcher.hpp"
 #include "cluster/leader/jobs/announcements.hpp"
+#include "cluster/leader/kept/copying.hpp"
 #include "cluster/leader/kept/errands.hpp"
 #include "cluster/leader/machines/breakdown.hpp"
 #include "cluster/leader/machines/claims.hpp"
@@ -20,6 +21,7 @@
 #include "cluster/leader/queue/schedule.hpp"
 #include "cluster/leader/queue/usage.hpp"
 #include "cluster/leader/rebuilds/rebuild.hpp"
+#include "cluster/leader/rebuilds/rejoining.hpp"
 #include "cluster/leader/requests/once.hpp"
 #include "cluster/leader/requests/requests.hpp"
 #include "cluster/leader/requests/transfers.hpp"
@@ -159,6 +161,8 @@ struct Leader::State {
     }
     for (Job* const job : users_jobs(cluster)) tend_fallbacks(cluster, *job);
     tend_rebuilds(cluster);
+    for (auto& [id, job] : cluster.jobs)
+      if (job.is_rebuild() && !job.deleted) tend_rejoining(cluster, job);
     tend_joins(cluster);
     tend_errands(cluster);
     for (auto& [id, job] : cluster.jobs)
@@ -219,6 +223,7 @@ Leader::Leader(Index term, const StoredState& stored, const MachineFigures& mach
   state_->called_at = now;
   load(cluster, stored);
   state_->timeline.load(stored, records);
+  doubt_places(cluster, records);
   state_->repairer.on_tick();
 }
 

@@ -11,15 +11,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Nothing if the file cannot be read.
-std::optional<double> attribute_of(const Path& field, const char* name) {
-  try {
-    return hdf5::Reader(field).number(name);
-  } catch (const std::runtime_error&) {
-    return std::nullopt;
-  }
-}
-
 void move_field(const Path& field, const Path& into) {
   create_folders(into);
   for (const Path& path :
@@ -84,6 +75,14 @@ void judge_by_rows(JobResults& job, const Path& folder, Snapshots& unjudged) {
 
 }  // namespace
 
+std::optional<double> attribute_of(const Path& field, const char* name) {
+  try {
+    return hdf5::Reader(field).number(name);
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
 Path first_vacant_path(const std::function<Path(Index)>& path_of) {
   Index number = 1;
   while (fs::exists(path_of(number))) ++number;
@@ -94,13 +93,10 @@ void set_final_field_aside(const Path& folder, std::optional<Step> step) {
   const Path field = folder / "final.h5";
   if (step && attribute_of(field, "step") == static_cast<double>(step->value)) return;
   if (!fs::exists(field)) return;
-  // It takes the place of any that was set aside before.
-  const Path earlier = folder / "earlier";
-  const Additions additions(folder);
-  additions(earlier / field.filename(), field);
-  if (const Path xdmf = folder / "final.xdmf"; fs::exists(xdmf))
-    additions(earlier / xdmf.filename(), xdmf);
-  move_field(field, earlier);
+  const auto place = [&](Index number) {
+    return folder / "earlier" / (number == 1 ? "" : fmt::format("final.{}", number)) / "final.h5";
+  };
+  move_field(field, first_vacant_path(place).parent_path());
 }
 
 void set_lost_snapshots_aside(JobResults& job, const Path& folder) {

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/error.hpp"
+#include "case/drives.hpp"
 #include "case/scales.hpp"
 #include "case/terms/traits.hpp"
 
@@ -278,13 +279,24 @@ void require_fit_to_walls_and_wind(const Survey& survey, const Case& settings) {
   // A pressure gradient may rightly have far to go, and only its own flow must be there.
   const double gradient = flow.geostrophic_wind ? 0 : std::abs(flow.pressure_gradient.value_or(0));
   const double laminar = gradient == 0 ? 0 : gradient / (3 * flow.viscosity);
-  const double least = 0.15 * (gradient == 0 ? expected : std::abs(through_flow(settings)[0]));
+  const double least = 0.15 * (gradient == 0 ? usual_speed(steady_at(settings, 0))
+                                             : std::abs(through_flow(settings)[0]));
   if (ratio > std::max(kHighestSpeed, 2 * laminar / expected) ||
       (ratio > kAtRest && survey.rms_speed < least))
     fail(
         "its speed is {:.3g} in the root mean square, but what drives this case has a speed of "
         "{:.3g}. If it is in other units, set initial.scale; if it is meant, set initial.scale = 1",
         survey.rms_speed, expected);
+}
+
+void require_staggering(const Survey& survey, bool states_centres) {
+  constexpr double kRounding = 1e-5;
+  if (survey.is_at_centres ||
+      (states_centres && survey.projection_change > kRounding * survey.rms_speed))
+    fail(
+        "its {} u and w at the cells' centres, and millrace has them on the lower faces. "
+        "Interpolate u to x_face = x - dx/2, and w to z_face = z - dz/2",
+        states_centres ? "coordinates put" : "divergence is far less with");
 }
 
 void require_lid(const Survey& survey, const Case& settings) {

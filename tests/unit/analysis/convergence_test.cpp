@@ -2,6 +2,7 @@
 #include "analysis/statistics/convergence.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -69,17 +70,19 @@ Convergence verdict_on(const Case& settings, double turnovers, const auto& stres
   return judge(settings, windows, own, [](std::span<double>) {});
 }
 
-// Scatter of 4%, which is remembered for half a turnover, as in a small box.
+// Scatter of 4%, which is remembered for that many turnovers. In a small box it is a half.
 class Noise {
  public:
-  explicit Noise(unsigned seed) : random_(seed), value_(normal_(random_)) {}
+  explicit Noise(unsigned seed, double turnovers = 0.5)
+      : turnovers_(turnovers), random_(seed), value_(normal_(random_)) {}
   double operator()() {
-    const double memory = std::exp(-2 / kSamplesInTurnover);
+    const double memory = std::exp(-1 / (turnovers_ * kSamplesInTurnover));
     value_ = memory * value_ + std::sqrt(1 - memory * memory) * normal_(random_);
     return 1 + 0.04 * value_;
   }
 
  private:
+  double turnovers_;
   std::mt19937 random_;
   std::normal_distribution<> normal_;
   double value_;
@@ -153,9 +156,9 @@ TEST(Convergence, ATransientIsLeftOutUnlessTheCaseGivesAStart) {
 
 TEST(Convergence, ASeriesOutlivesTheCourseThatItCameFrom) {
   const std::vector<WindowTotals> totals{{.vv = 2}, {.vv = 10}};
-  Course course(channel(), {3, 1}, totals);
+  Course course(channel(), true, {3, 1}, totals);
   const Series kept = course.vv;
-  const Course other(channel(), {1, 3}, totals);
+  const Course other(channel(), true, {1, 3}, totals);
   course = other;
   EXPECT_EQ(kept.mean({0, 2}), 2);
 }
@@ -200,7 +203,7 @@ TEST(Convergence, ATrendIsSeenInTheFewestBatchesAndNamed) {
   Case settings = channel();
   settings.statistics.start_time = 0;
   const Convergence found = verdict_on(settings, 16, [](double now) { return 1 - 2e-4 * now; });
-  EXPECT_EQ(found.batches, 5);
+  EXPECT_EQ(found.batches(), 5);
   EXPECT_THAT(found.verdict, HasSubstr("the wall stress is falling"));
 }
 
@@ -298,6 +301,32 @@ TEST(Convergence, UnderAFixedGradientTheBulkVelocityIsTestedAndItsErrorCoversThe
   }
   EXPECT_GT(covered / kSeeds, 0.92);
   EXPECT_GT(refused, 0);
+}
+
+// How often two errors cover a friction that remembers for that many turnovers.
+double cover_in_ekman_layer(double memory) {
+  constexpr unsigned kSeeds = 200;
+  Case settings = channel();
+  settings.flow.bulk_velocity.reset();
+  settings.flow.pressure_gradient = kFriction * kFriction;
+  settings.flow.rotation[kV] = 0.005;  // its inertial period is 38 turnovers
+  settings.statistics.start_time = 0;
+  double covered = 0;
+  for (unsigned seed = 0; seed < kSeeds; ++seed) {
+    Noise noise(seed, memory);
+    const Convergence found = verdict_on(settings, 80, [&](double) { return noise(); });
+    const double missed = found.friction_velocity / kFriction - 1;
+    covered += std::abs(missed) < 2 * found.friction_error.value() ? 1 : 0;
+  }
+  return covered / kSeeds;
+}
+
+TEST(Convergence, AnEkmanLayersBatchesOutlastTheMemoryOfItsFriction) {
+  EXPECT_GT(cover_in_ekman_layer(5), 0.89);
+}
+
+TEST(Convergence, KnownIssueErrorsCoverAMemoryThatOutlastsTheLongestBatch) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cover_in_ekman_layer(20), 0.93), "cover_in_ekman_layer");
 }
 
 TEST(Convergence, TheTimeStillNeededIsAboutRight) {

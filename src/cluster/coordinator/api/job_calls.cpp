@@ -93,7 +93,7 @@ HttpResponse submit_job(const Call& call) {
   if (reply.status != 200) return response_for(reply);
   // Here rather than in the leader, which would hear no heartbeats while layouts are compared.
   const Case settings = body.at("settings");
-  Json& warnings = reply.body["warnings"] = resolution_warnings(settings);
+  Json& warnings = reply.body["warnings"] = case_warnings(settings);
   if (const auto warning = worker_count_warning(settings, call.site.settings.machine))
     warnings.push_back(*warning);
   else if (const auto spares = spares_warning(call, reply.body.value("job", "")))
@@ -123,6 +123,8 @@ HttpResponse show_logs(const Call& call) { return json_response(job_view(call, &
 HttpResponse show_rows(const Call& call) {
   const auto format = call.request.query.find("format");
   const bool binary = format != call.request.query.end() && format->second == "binary";
+  if (format != call.request.query.end() && !binary && format->second != "json")
+    throw HttpError(400, "format must be json or binary");
   const Step first(std::max<Index>(parameter<Index>(call, "from", 1, 0, Index{1} << 60), 1));
   const Index limit = std::min(parameter<Index>(call, "limit", kMostRows, 0, Index{1} << 60),
                                binary ? kMostBinaryRows : kMostRows);
