@@ -19,7 +19,7 @@ inline constexpr std::string_view kNoQuorum =
 inline constexpr std::string_view kNoAnswerYet = "this coordinator's etcd does not answer yet";
 
 // Of every key in etcd. A leader reads earlier formats, and its claim raises the store to this one.
-inline constexpr Index kStoreFormat = 4;
+inline constexpr Index kStoreFormat = 5;
 
 inline constexpr const char* kHeadKey = "head";
 
