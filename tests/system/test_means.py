@@ -130,6 +130,22 @@ def test_a_steady_plume_between_sealed_walls_has_no_variance(tmp_path):
     assert local["scalars_c_mean"].mean(1) == pytest.approx(run.planes["scalars/c/mean"])
 
 
+@pytest.mark.parametrize("phases", [{}, {"phases": 4, "period": 7.0}])
+def test_air_that_a_scalar_has_not_reached_has_none_of_it(tmp_path, phases):
+    """The second scalar rises evenly. The flow speeds up, and so goes with both of their means."""
+    run = Run(tmp_path, grid={"size": [3.0, 1.0, 1.5], "cells": [8, 32, 4]}, walls=OPEN,
+              flow={"viscosity": 2e-4, "bulk_velocity": [[0.0, 1.0], [30.0, 2.0]]}, initial=LAMINAR,
+              scalars=[{"name": "c", "initial": 0.0, "bottom_flux": -0.01},
+                       {"name": "even", "initial": 0.0, "source": 0.01}], time={"end_time": 30.0},
+              statistics={"start_time": 0.0, "every_steps": 1,
+                          "averages": [{"keep": ["x"]} | phases]})
+    with h5py.File(run.out / "averages_1.h5") as file:
+        for name in "mean", "variance", "flux_x":
+            assert np.abs(file[f"scalars_c_{name}"][..., -1, :]).max() < 1e-9
+        for name in "variance", "flux_x":
+            assert np.abs(file[f"scalars_even_{name}"]).max() < 1e-9
+
+
 def test_the_errors_of_an_average_of_rolls_are_withheld(tmp_path):
     run = Run(tmp_path, **ROLLS, scalars=[HEAT], time={"end_time": 400.0},
               statistics={"start_time": 150.0, "averages": ALONG_X})

@@ -39,6 +39,7 @@ Box at_heights(Box box, Range heights) {
 LocalSampler::LocalSampler(const Case& settings, Index number, Team& team)
     : settings_(settings),
       team_(team),
+      number_(number),
       shape_(settings, number),
       heights_in_round_(ceil_div(
           kValuesInRound,
@@ -72,28 +73,25 @@ View LocalSampler::view_of(std::vector<double>& values, const Box& places, Index
 
 void LocalSampler::add(const Flow& flow, double mean_pressure, const ScalarLevels& levels,
                        const Windows& windows, double weight) {
-  Origins origins{mean_pressure, {}};
-  for (Index n = 0; n < std::ssize(settings_.scalars); ++n)
-    origins.scalars.at(n) = origin_of(settings_.scalars[n]) +
-                            (shape_.is_about_level(settings_, windows, n) ? levels.at(n) : 0);
   const Index slot = (windows.count() - 1) / shape_.windows_in_slot;
   for (Index first = shape_.places.y.begin; first < shape_.places.y.end;
        first += heights_in_round_) {
     const Range heights = shape_.places.y.intersect({first, first + heights_in_round_});
     const View cells = view_of(cells_, {heights, kept_.z, columns_at(team_.x_place())}, values_);
-    read_cells(flow, origins, cells);
+    read_cells(flow, mean_pressure, cells);
     send_along_x(cells);
     const Box places = at_heights(lines_of(team_.rank()), heights);
     const View lines = view_of(lines_, places, values_);
     receive_along_x(places, lines);
     if (!shape_.wanted.keeps_z) sum_along_z(lines);
     const Range own = kept_.y.intersect(heights);
-    team_.threads.for_each(
-        own.size(), [&](Index n, int) { keep(lines, own.begin + n, flow.time, slot, weight); });
+    team_.threads.for_each(own.size(), [&](Index n, int) {
+      keep(lines, own.begin + n, flow.time, levels, slot, weight);
+    });
   }
 }
 
-void LocalSampler::read_cells(const Flow& flow, const Origins& origins, const View& cells) {
+void LocalSampler::read_cells(const Flow& flow, double mean_pressure, const View& cells) {
   const Box block = at_heights(flow.u.box(), cells.box.y);
   const Index in_line = block.x.size() * shape_.signals;
   // Unless they are shifted, each thread needs only one line of signals at a time.
@@ -108,9 +106,9 @@ void LocalSampler::read_cells(const Flow& flow, const Origins& origins, const Vi
   };
   const auto read = [&](Index j, Index k, double* line) {
     if (flow.u.form().is_float)
-      read_line<float>(flow, origins, j, k, line);
+      read_line<float>(flow, mean_pressure, j, k, line);
     else
-      read_line<double>(flow, origins, j, k, line);
+      read_line<double>(flow, mean_pressure, j, k, line);
   };
   const auto add = [&](Index j, Index k, const double* line) {
     add_line(line, block.x.size(), cells.line(j, shape_.wanted.keeps_z ? k : 0));
@@ -122,11 +120,11 @@ void LocalSampler::read_cells(const Flow& flow, const Origins& origins, const Vi
 }
 
 template <class Real>
-void LocalSampler::read_line(const Flow& flow, const Origins& origins, Index j, Index k,
+void LocalSampler::read_line(const Flow& flow, double mean_pressure, Index j, Index k,
                              double* to) const {
   const Index scalars = std::ssize(settings_.scalars);
   const std::array profiles{flow.u.profile_at(j) + settings_.flow.frame_velocity, 0.0,
-                            flow.w.profile_at(j), flow.p.profile_at(j) - origins.pressure};
+                            flow.w.profile_at(j), flow.p.profile_at(j) - mean_pressure};
   const auto line = [&](const SplitView& field, Index up = 0, Index aside = 0) {
     return std::get<BasicView<const Real>>(field.fluctuation).line(j + up, k + aside);
   };
@@ -137,7 +135,7 @@ void LocalSampler::read_line(const Flow& flow, const Origins& origins, Index j, 
   std::array<double, kMostScalars> levels{};
   for (Index n = 0; n < scalars; ++n) {
     of_scalar[n] = line(flow.scalars[n]);
-    levels[n] = flow.scalars[n].profile_at(j) - origins.scalars[n];
+    levels[n] = flow.scalars[n].profile_at(j) - origin_of(settings_.scalars[n]);
   }
   for (Index i = 0; i < flow.u.box().x.size(); ++i, to += shape_.signals) {
 #pragma GCC unroll 3
@@ -227,7 +225,8 @@ void LocalSampler::change(Index j, std::span<const double> values, const auto& b
   bits_[j - kept_.y.begin] += gain;
 }
 
-void LocalSampler::keep(const View& lines, Index j, double time, Index slot, double weight) {
+void LocalSampler::keep(const View& lines, Index j, double time, const ScalarLevels& levels,
+                        Index slot, double weight) {
   const AverageSettings& wanted = shape_.wanted;
   const View all = sums();
   const Grid& grid = settings_.grid;
@@ -265,6 +264,13 @@ void LocalSampler::keep(const View& lines, Index j, double time, Index slot, dou
           add_scaled(record + n * shape_.signals, entry.powers[n], from, shape_.signals);
         add_scaled(record + shape_.first_product, weight, from + shape_.signals, shape_.products);
         add_scaled(record + shape_.first_power, cells, entry.powers.data(), 2 * shape_.terms - 1);
+        shape_.for_each_level(record, [&](Index n, double* to) {
+          const double level = levels.at(n);
+          const std::array others{from[kOfU], from[kOfV], from[kOfW], from[kSignalsOfFlow + n],
+                                  cells * level};
+          add_scaled(to, weight * level, others.data(), kLevelAlone);
+          add_scaled(to + kLevelAlone, cells * level, entry.powers.data(), shape_.terms);
+        });
       });
     }
 }
@@ -285,8 +291,14 @@ void LocalSampler::join_pairs() {
   });
 }
 
-void LocalSampler::restore(ArraySource& arrays) {
-  if (kept_.empty()) return;
+void LocalSampler::restore(const Windows& windows, ArraySource& arrays) {
+  if (LocalShape stored(settings_, number_, windows.has_levels); stored.width != shape_.width) {
+    shape_ = std::move(stored);
+    planned_ = sum_of_plan();
+    sums_ = {};  // so that both are never held at once
+    sums_ = Buffer(kept_.size() * shape_.width);
+  }
+  if (kept_.empty() || windows.count() == 0) return;
   arrays.read(shape_.array, sums());
   for (Index j = kept_.y.begin; j < kept_.y.end; ++j)
     bits_[j - kept_.y.begin] = bit_sum(sums(), {j, j + 1});
@@ -295,7 +307,8 @@ void LocalSampler::restore(ArraySource& arrays) {
 NamedArray LocalSampler::array() { return {shape_.array, ConstView(sums())}; }
 
 std::uint64_t LocalSampler::sum_of_plan() const {
-  return checksum_of(shape_.wanted, shape_.places, shape_.windows_in_slot, kept_, by_x_, shifts_);
+  return checksum_of(shape_.wanted, shape_.places, shape_.has_level, shape_.windows_in_slot, kept_,
+                     by_x_, shifts_);
 }
 
 void LocalSampler::verify() const {

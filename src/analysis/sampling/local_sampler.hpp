@@ -25,7 +25,7 @@ class LocalSampler {
            const Windows& windows, double weight);
   void join_pairs();
 
-  void restore(ArraySource& arrays);
+  void restore(const Windows& windows, ArraySource& arrays);
   // Its box may be empty.
   NamedArray array();
   // The places that this rank keeps, and their sums.
@@ -35,12 +35,6 @@ class LocalSampler {
   void verify() const;
 
  private:
-  // What each signal is taken about.
-  struct Origins {
-    double pressure;
-    ScalarLevels scalars;
-  };
-
   // The columns that the ranks at a place in x read from the flow, and what a rank holds once those
   // have travelled along x.
   Range columns_at(Index x_place) const;
@@ -48,15 +42,16 @@ class LocalSampler {
   // Over `values`, which has `each` of them for each of `places`.
   static View view_of(std::vector<double>& values, const Box& places, Index each);
 
-  void read_cells(const Flow& flow, const Origins& origins, const View& cells);
+  void read_cells(const Flow& flow, double mean_pressure, const View& cells);
   // Gives the signals of each of a line's cells.
   template <class Real>
-  void read_line(const Flow& flow, const Origins& origins, Index j, Index k, double* to) const;
+  void read_line(const Flow& flow, double mean_pressure, Index j, Index k, double* to) const;
   void add_line(const double* signals, Index count, double* to) const;
   void send_along_x(const View& cells);
   void receive_along_x(const Box& places, const View& lines);
   void sum_along_z(const View& lines);
-  void keep(const View& lines, Index j, double time, Index slot, double weight);
+  void keep(const View& lines, Index j, double time, const ScalarLevels& levels, Index slot,
+            double weight);
   View sums() { return View::packed(sums_.data(), shape_.in_array(kept_)); }
   std::uint64_t sum_of_plan() const;
   // Calls `body`, which changes these values at the height j, and no others.
@@ -64,6 +59,7 @@ class LocalSampler {
 
   const Case& settings_;
   Team& team_;
+  Index number_;
   LocalShape shape_;
   Index values_ = shape_.signals + shape_.products;  // of a place, in one sample
   // Whether x matters, in itself or for the phase. If not, a line has one column.

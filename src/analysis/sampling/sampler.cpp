@@ -134,8 +134,7 @@ void Sampler::restore(Windows windows, ArraySource& arrays) {
     windows_.reserve();
   });
   for (WindowSums& sums : kept_) sums.restore(arrays, windows_);
-  if (windows_.count() == 0) return;
-  for (LocalSampler& local : locals_) local.restore(arrays);
+  for (LocalSampler& local : locals_) local.restore(windows_, arrays);
 }
 
 void Sampler::observe(const Flow& flow) {

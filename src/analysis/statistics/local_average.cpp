@@ -22,6 +22,8 @@ constexpr double kLeastSpread = 1e-6;
 constexpr double kMostLeverage = 25;
 // The samples count as being at the middle of their phase if their mean offset is under this.
 constexpr double kNegligibleOffset = 0.01;
+// A level is steady if its variance is under this share of its square.
+constexpr double kRoundingOfLevel = 1e-12;
 
 constexpr const char* kBecauseOfRamp =
     "A scalar's variance is withheld, since it would count the steady change of that scalar's mean "
@@ -56,10 +58,28 @@ struct Basis {
     }
   }
 
+  // A signal's part along each term, from its sums with the powers, which lie `stride` apart.
+  Parabola fit(const double* sums, Index stride, double weight) const {
+    Parabola parts{};
+    for (Index term = 0; term < size; ++term)
+      for (Index n = 0; n <= term; ++n) parts[term] += terms[term][n] * sums[n * stride] / weight;
+    return parts;
+  }
+
+  double at_middle(const Parabola& parts) const {
+    double value = 0;
+    for (Index term = 0; term < size; ++term) value += parts[term] * terms[term][0];
+    return value;
+  }
+
   std::array<Parabola, kTermsOfParabola> terms{Parabola{1}};
   Index size = 1;
   bool reaches_middle = true;
 };
+
+double product_of_fits(const Parabola& a, const Parabola& b) {
+  return std::inner_product(a.begin(), a.end(), b.begin(), 0.0);
+}
 
 Index height_of_place(const Box& places, Index number) {
   return places.y.begin + number / (places.z.size() * places.x.size());
@@ -87,7 +107,7 @@ std::vector<LocalAverage::Named> names_for(const Case& settings) {
 LocalAverage::LocalAverage(const Case& settings, Index number, const Windows& windows,
                            Convergence whole)
     : settings_(settings),
-      shape_(settings, number),
+      shape_(settings, number, windows.has_levels),
       whole_(std::move(whole)),
       quantities_(names_for(settings)),
       slots_(windows.slots_within(whole_.windows, shape_.windows_in_slot, &Window::samples)),
@@ -99,10 +119,8 @@ LocalAverage::LocalAverage(const Case& settings, Index number, const Windows& wi
   for (std::size_t n = 0; const double gain : estimator_.gains())
     mean.join(estimator_.pulse().pieces()[n++], gain);
   for (Index n = 0; n < std::ssize(settings.scalars); ++n) {
-    origins_.at(n) = origin_of(settings.scalars[n]);
-    if (shape_.is_about_level(settings, windows, n)) {
-      origins_.at(n) += mean.levels.at(n) / mean.weight;
-    } else if (whole_.is_ramped.at(n)) {
+    levels_.at(n) = mean.levels.at(n) / mean.weight;
+    if (!shape_.has_level.at(n) && whole_.is_ramped.at(n)) {
       Named& variance =
           *std::ranges::find(quantities_, group_of(settings.scalars[n]) + "variance", &Named::name);
       variance.why_no_values = variance.why_no_errors = kBecauseOfRamp;
@@ -146,28 +164,44 @@ bool LocalAverage::evaluate(const double* record, double* quantities) const {
   if (!(weight > 0)) return false;
   const Basis basis(record + shape_.first_power, shape_.terms);
   if (!basis.reaches_middle) return false;
-  std::array<Parabola, kMostSignals> fits{};  // each signal's part along each of the basis's terms
+  double* const scalar_means = quantities + kOfP + 1;
+  double* const products = scalar_means + settings_.scalars.size();
+  std::array<Parabola, kMostSignals> fits{};
   for (Index signal = 0; signal < shape_.signals; ++signal) {
-    double mean = 0;
-    for (Index term = 0; term < basis.size; ++term) {
-      for (Index n = 0; n <= term; ++n)
-        fits[signal][term] += basis.terms[term][n] * record[n * shape_.signals + signal] / weight;
-      mean += fits[signal][term] * basis.terms[term][0];
-    }
-    if (signal <= kOfP) *quantities++ = mean;
-    if (signal >= kSignalsOfFlow) *quantities++ = mean + origins_.at(signal - kSignalsOfFlow);
+    fits[signal] = basis.fit(record + signal, shape_.signals, weight);
+    const double mean = basis.at_middle(fits[signal]);
+    if (signal <= kOfP) quantities[signal] = mean;
+    if (const Index n = signal - kSignalsOfFlow; n >= 0)
+      scalar_means[n] = mean + origin_of(settings_.scalars[n]);
   }
 
-  const auto of_means = [&](Index a, Index b) {
-    return std::inner_product(fits[a].begin(), fits[a].end(), fits[b].begin(), 0.0);
-  };
   for (Index product = 0; product < shape_.products; ++product) {
     const auto [a, b] = LocalShape::factors_of(product);
-    double rest = record[shape_.first_product + product] / weight - of_means(a, b);
-    if (a == b && a < kOfP) rest -= of_means(kRiseOfU + a, kRiseOfU + a);
+    double rest =
+        record[shape_.first_product + product] / weight - product_of_fits(fits[a], fits[b]);
+    if (a == b && a < kOfP) rest -= product_of_fits(fits[kRiseOfU + a], fits[kRiseOfU + a]);
     // Rounding and interpolation can leave a steady flow's variance just below zero.
-    *quantities++ = a == b ? std::max(rest, 0.0) : rest;
+    products[product] = a == b ? std::max(rest, 0.0) : rest;
   }
+
+  // A settled plume follows all of its level's change, and air that the scalar has not reached
+  // follows none. The share that a place follows is fitted, and only that is taken out.
+  shape_.for_each_level(record, [&](Index n, const double* sums) {
+    const Parabola level = basis.fit(sums + kLevelAlone, 1, weight);
+    const auto covariance = [&](Index sum, const Parabola& other) {
+      return sums[sum] / weight - product_of_fits(level, other);
+    };
+    const double spread = covariance(kLevelSquared, level);
+    if (!(spread > kRoundingOfLevel * product_of_fits(level, level))) return;
+    const double shared = covariance(kLevelTimesScalar, fits[kSignalsOfFlow + n]);
+    const double share = std::clamp(shared / spread, 0.0, 1.0);
+    scalar_means[n] -= share * (basis.at_middle(level) - levels_.at(n));
+    double* const fluxes = products + kProductsOfFlow.size() + n * kProductsOfScalar;
+    for (const Index axis : {kOfU, kOfV, kOfW})
+      fluxes[axis] -= share * covariance(axis, fits[axis]);
+    double& variance = fluxes[kProductsOfScalar - 1];
+    variance = std::max(variance - share * (2 * shared - share * spread), 0.0);
+  });
   return true;
 }
 

@@ -72,7 +72,7 @@ class LocalAverage {
   Window total_;
   std::vector<Range> pieces_;  // of slots
   Estimator estimator_;
-  ScalarLevels origins_{};  // about which each scalar was summed, in the mean
+  ScalarLevels levels_{};  // their means over the span
 
   // Scratch for one place.
   std::vector<double> sums_, record_, values_, errors_;

@@ -19,9 +19,25 @@ std::string array_name(const AverageSettings& wanted, Index number) {
                       : fmt::format("average_{}_{}", number + 1, axes);
 }
 
+// A level that may follow the phases is a part of their means.
+std::array<bool, kMostScalars> levels_to_sum(const Case& settings, const AverageSettings& wanted) {
+  const auto varies = [](const terms::MappedForce& force) { return force.factor.varies(); };
+  const auto flows = [](const Polyline& flux) { return flux.varies() || flux.at(0) != 0; };
+  std::array<bool, kMostScalars> chosen{};
+  for (std::size_t n = 0; const ScalarSettings& scalar : settings.scalars) {
+    const bool is_fed = scalar.source != 0 || std::ranges::any_of(scalar.fluxes, flows) ||
+                        terms::mapped_sources(settings, scalar).greatest > 0;
+    const bool may_follow_phases =
+        wanted.phases > 1 &&
+        (scalar.has_unsteady_walls() || std::ranges::any_of(terms::Forces::of(settings), varies));
+    chosen.at(n++) = is_fed && !scalar.values[0] && !scalar.values[1] && !may_follow_phases;
+  }
+  return chosen;
+}
+
 }  // namespace
 
-LocalShape::LocalShape(const Case& settings, Index number)
+LocalShape::LocalShape(const Case& settings, Index number, bool has_levels)
     : wanted(local_averages_of(settings).at(number)),
       array(array_name(wanted, number)),
       ny(settings.grid.ny()),
@@ -31,6 +47,7 @@ LocalShape::LocalShape(const Case& settings, Index number)
       signals(kSignalsOfFlow + std::ssize(settings.scalars)),
       products(std::ssize(kProductsOfFlow) + kProductsOfScalar * std::ssize(settings.scalars)),
       terms(wanted.phases > 1 ? kTermsOfParabola : 1),
+      has_level(has_levels ? levels_to_sum(settings, wanted) : std::array<bool, kMostScalars>{}),
       slots(wanted.keeps_x && wanted.keeps_z ? kSlotsOfVolume : kSlots) {}
 
 std::array<Index, 2> LocalShape::factors_of(Index product) {
@@ -39,14 +56,6 @@ std::array<Index, 2> LocalShape::factors_of(Index product) {
   const Index scalar = kSignalsOfFlow + of_scalars / kProductsOfScalar;
   const Index other = of_scalars % kProductsOfScalar;
   return {other <= kOfW ? other : scalar, scalar};
-}
-
-bool LocalShape::is_about_level(const Case& settings, const Windows& windows, Index scalar) const {
-  const ScalarSettings& given = settings.scalars[scalar];
-  if (!windows.has_levels || given.values[0] || given.values[1]) return false;
-  const auto varies = [](const terms::MappedForce& force) { return force.factor.varies(); };
-  return wanted.phases == 1 ||
-         (!given.has_unsteady_walls() && std::ranges::none_of(terms::Forces::of(settings), varies));
 }
 
 // The heights are shared out along each axis that is not kept.

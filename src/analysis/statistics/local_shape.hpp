@@ -5,6 +5,7 @@
 // height, z is the place's z or 0, and x runs over its x, the slots, the phases and the record.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <string>
 
@@ -34,14 +35,25 @@ inline constexpr Index kMostSignals = kSignalsOfFlow + kMostScalars;
 // is fitted as a parabola in that, so that its own change across a phase is no part of a variance.
 inline constexpr Index kTermsOfParabola = 3;
 
+// A scalar's *level* is its mean over the box. Between sealed walls a source or a flux can raise it
+// for ever, which is no fluctuation. It is then summed too: times u, v, w, the scalar and itself,
+// and times each power of the offset as a signal is.
+enum LevelSum : Index { kLevelTimesScalar = kOfW + 1, kLevelSquared, kLevelAlone };
+
 struct LocalShape {
-  LocalShape(const Case& settings, Index number);
+  LocalShape(const Case& settings, Index number, bool has_levels = true);
 
   // The two signals of a product.
   static std::array<Index, 2> factors_of(Index product);
-  // Whether a scalar is summed about its level at each instant. Between sealed walls that can rise
-  // for ever, which is no fluctuation. It is left in if it may follow the phases.
-  bool is_about_level(const Case& settings, const Windows& windows, Index scalar) const;
+  // Calls `visit` with each scalar whose level is summed, and those sums in a record.
+  void for_each_level(auto* sums, const auto& visit) const {
+    sums += first_level;
+    for (Index n = 0; n < signals - kSignalsOfFlow; ++n) {
+      if (!has_level.at(n)) continue;
+      visit(n, sums);
+      sums += kLevelAlone + terms;
+    }
+  }
   // Those that a rank keeps. It may be empty.
   Box places_of(const Layout& layout, Rank rank) const;
   double most_values_of_rank(const Layout& layout) const;  // if its pencils are even
@@ -55,11 +67,13 @@ struct LocalShape {
   Box places;
   Index signals, products;
   Index terms;  // of the fit: 1, or kTermsOfParabola
+  std::array<bool, kMostScalars> has_level;
   // A record has the signals times each of the first `terms` powers of the offset, then the
-  // products, and then the first 2 terms - 1 powers alone.
+  // products, then the first 2 terms - 1 powers alone, and then the sums of each level.
   Index first_product = terms * signals;
   Index first_power = first_product + products;
-  Index record = first_power + 2 * terms - 1;
+  Index first_level = first_power + 2 * terms - 1;
+  Index record = first_level + std::ranges::count(has_level, true) * (kLevelAlone + terms);
   Index slots;
   Index windows_in_slot = kMostWindows / slots;
   Index width = slots * wanted.phases * record;  // of a place
