@@ -8,6 +8,7 @@
 #include "base/json.hpp"
 #include "base/portable_math.hpp"
 #include "case/drives.hpp"
+#include "case/pulsed_bulk.hpp"
 #include "case/reached_flow.hpp"
 #include "case/scales.hpp"
 #include "case/timetables.hpp"
@@ -34,11 +35,8 @@ Drive drive_of(const Case& settings, const Case& other) {
   if (gradient != 0 && !flow.geostrophic_wind && !other.flow.bulk_velocity)
     drive.through[1] =
         drive.through[0] * 2 * flow.rotation[1] * unturned_speed(settings) / gradient;
-  // A laminar start with nothing to disturb it stays far faster than the expected, turbulent flow.
-  if (gradient != 0 && other.flow.bulk_velocity && settings.initial.kind == StartKind::laminar &&
-      flow.viscosity > 0 && rotation_rate(settings) == 0 &&
-      !terms::traits_of(settings).pulls_wall && resistance_of(settings).at(1) == 0 &&
-      !is_buoyant(settings))
+  // A laminar flow is far faster than the expected, turbulent one.
+  if (gradient != 0 && other.flow.bulk_velocity && stays_laminar(settings))
     drive.through[0] = push / (3 * flow.viscosity);
   return drive;
 }
@@ -223,9 +221,15 @@ void meet_place_and_walls(const Case& parent, double time, InPlane first, const 
 }
 
 void meet_pulsation(const Case& parent, double time, const Case& child, Conversion& conversion) {
-  if (share_pulsation(parent, child))
-    exchange_layers(layer_of_pulsation(parent, time), layer_of_pulsation(child, 0), child,
-                    conversion);
+  if (!share_pulsation(parent, child)) return;
+  Case heir = child;  // which begins as laminar as its parent is
+  if (stays_laminar(parent)) heir.initial.kind = StartKind::laminar;
+  exchange_layers(layer_of_pulsation(parent, time), layer_of_pulsation(heir, 0), child, conversion);
+  const double phase = kFullTurn * std::fmod(time / drives_of(parent).pulsation->period, 1);
+  const std::complex<double> across = swing_of_bulk(parent, time)[1];
+  const double stored = across.real() * portable::sin(phase) + across.imag() * portable::cos(phase);
+  conversion.through[1] += swing_of_bulk(heir, 0)[1].imag() / child.initial.scale.value_or(1) -
+                           (conversion.factor + conversion.mean_matrix[1][1]) * stored;
 }
 
 bool same_but_for_capitals(std::string_view a, std::string_view b) {

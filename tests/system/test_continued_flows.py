@@ -209,6 +209,37 @@ def test_a_pulsating_flow_goes_on_in_the_phase_of_time_0(follow, case, tmp_path,
         assert start["u"] == pytest.approx(whole_period, abs=0.01)
 
 
+def pulsed(gradient, amplitude, period, **flow):
+    return {"flow": {"pressure_gradient": gradient, **flow,
+                     "pulsation": {"amplitude": amplitude, "period": period}}}
+
+
+CANOPY = {"canopy": {"height": 0.3, "drag": 3.0}}
+
+
+@pytest.mark.parametrize("tables, periods, miss", [
+    (CANOPY | pulsed(0.0, 0.03, 400.0, viscosity=4e-4), 1, 0.6),
+    (CANOPY | pulsed(0.001, 0.03, 400.0, viscosity=4e-4), 1, 0.6),
+    (LAMINAR | pulsed(0.003, 0.001, 600.0, viscosity=1e-3), 2, 0.01),
+    (LAMINAR | pulsed(0.1, 0.2, 20.0, viscosity=0.05, rotation=[0.0, 0.1, 0.0]), 3, 0.02),
+    (LAMINAR | {"flow": {"viscosity": 0.05, "bulk_velocity": 1.0, "rotation": [0.0, -0.3, 0.0],
+                         "pulsation": {"amplitude": 0.5, "period": 20.0}}}, 3, 0.02)])
+def test_a_branch_has_the_bulk_velocity_of_phase_0(case, tmp_path, tables, periods, miss):
+    """A tide over the canopy is 0.9 from it at first. Its friction is only roughly foreseen."""
+    def bulk_after(name, **own):
+        grid = {"size": [3.0, 1.0, 2.0], "cells": [8, 16, 8], "stretch": 1.5}
+        millrace("run", case(**tables | own, grid=grid, walls={"top": "free-slip"}),
+                 "--out", tmp_path / name)
+        with h5py.File(tmp_path / name / "final.h5") as file:
+            return [file[each][:].mean((1, 2)) @ np.diff(file["y_face"]) for each in "uw"]
+
+    period = tables["flow"]["pulsation"]["period"]
+    in_phase = bulk_after("parent", time={"end_time": periods * period})
+    bulk_after("parent", time={"end_time": (periods + 0.5) * period})
+    start = {"kind": "file", "path": str(tmp_path / "parent/final.h5")}
+    assert bulk_after("child", time=ONE_STEP, initial=start) == pytest.approx(in_phase, abs=miss)
+
+
 HILLS = {**LAMINAR, "surface": {"shape": "sinusoid", "height": 0.3, "spacing": [2 * np.pi, 3.0]}}
 
 

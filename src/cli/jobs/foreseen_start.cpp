@@ -2,6 +2,7 @@
 
 #include "base/json.hpp"
 #include "case/case_file.hpp"
+#include "case/reached_flow.hpp"
 #include "case/snapshot_times.hpp"
 
 namespace millrace::inline cli {
@@ -18,7 +19,10 @@ Case parent_of(Client& client, const Case& child) {
 
 StartReport foresee_branch(const Case& parent, const Case& child) {
   const double time = time_in_parent(child).value_or(parent.time.end_time.value_or(0));
-  Conversion conversion = conversion_between(parent, time, 0, child);
+  Conversion conversion =
+      share_pulsation(parent, child)
+          ? conversion_between(without_pulsation(parent), time, 0, without_pulsation(child))
+          : conversion_between(parent, time, 0, child);
   require_stated_turn(conversion, child);
   conversion.shift = 0;
   conversion.stokes_layers.clear();

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "case/drives.hpp"
+#include "case/pulsed_bulk.hpp"
 #include "case/scales.hpp"
 #include "case/terms/traits.hpp"
 
@@ -26,6 +27,11 @@ double swing_of(const Case& settings) {
 // The greatest mean flow that convection may make by itself, in any direction.
 double wind_of_convection(const Case& settings) { return convective_speed(settings) / 2; }
 
+// Likewise for a pulsating gradient. The friction that limits its swing is only roughly known.
+double reach_of_pulsation(const Case& settings) {
+  return drives_of(settings).pulsation ? 2 * std::abs(swing_of_bulk(settings, 0)[0]) : 0;
+}
+
 // The ratios of the field's bulk velocity to the case's that pass for the same units. An imposed
 // flow rate makes up the difference in one step, but a pressure gradient may rightly have far to
 // go.
@@ -33,7 +39,9 @@ bool has_right_units(double ratio, const Case& settings) {
   const FlowSettings& flow = settings.flow;
   if (flow.bulk_velocity) return ratio > 0.3 && ratio < 1.95;
   if (settings.initial.scale || flow.viscosity == 0 || std::abs(ratio) < kAtRest) return true;
-  if (std::abs(ratio * flow.expected_bulk_velocity) < wind_of_convection(settings)) return true;
+  if (std::abs(ratio * flow.expected_bulk_velocity) <
+      wind_of_convection(settings) + reach_of_pulsation(settings))
+    return true;
   const double laminar = flow.pressure_gradient.value_or(0) / (3 * flow.viscosity);
   return ratio > 0.2 && ratio < std::max(3.0, 2 * laminar / flow.expected_bulk_velocity);
 }
