@@ -28,15 +28,16 @@ def test_a_start_past_its_flow_rate_slows_as_the_exact_solution_does(tmp_path):
     assert after["u"][:, 0, 0] == pytest.approx(exact, abs=1e-3)
 
 
-@pytest.mark.parametrize("end", [320.0, 1500.0])
-def test_convection_that_lingers_after_its_drive_has_not_converged(tmp_path, end):
+@pytest.mark.parametrize("first, end, cause", [
+    (0.0, 320.0, "drive changes"), (300.0, 400.0, "still changing"), (0.0, 1500.0, "died away")])
+def test_convection_that_lingers_after_its_drive_has_not_converged(tmp_path, first, end, cause):
     heat = {"name": "heat", "buoyancy": 1.0, "initial": 0.0, "noise": 0.01,
             "top_value": [[0.0, 0.0], [300.0, -3.0]]}
     path = write_case(
         tmp_path / "case.toml", grid={"size": [4.0, 2.0, 4.0], "cells": [12, 16, 12], "stretch": 1},
         flow={"viscosity": 0.01}, scalars=[heat], initial={"kind": "rest"},
-        time={"end_time": end}, statistics={"start_time": 0.0})
+        time={"end_time": end}, statistics={"start_time": first})
     millrace("run", path, "--out", tmp_path / "out")
     found = read_summary(tmp_path / "out")["statistics"]
     assert found["turnovers"] > 15
-    assert ("drive changes" if end < 1000 else "died away") in found["verdict"]
+    assert cause in found["verdict"]
