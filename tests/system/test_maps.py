@@ -108,7 +108,6 @@ def test_a_maps_axes_go_by_their_names(case, tmp_path, name, plain, stored, axes
 
 @pytest.mark.parametrize("coordinates, cause", [
     ({"z": -np.arange(8), "x": np.arange(8)}, "z, which does not rise"),
-    ({"y": np.arange(8), "x": np.arange(8)}, "upwards"),
     ({"z": np.arange(8), "x": 0.75 * np.arange(8)}, "the x of its height has 0 where"),
     ({"z": np.linspace(0, 3, 8), "x": np.arange(8)}, "the z of its height has 0 where"),
     ({"z": Z[:8], "x": X[8:16]}, "has 1.59375 where the grid's cell 0 has its centre at x = 0.09"),
@@ -116,7 +115,6 @@ def test_a_maps_axes_go_by_their_names(case, tmp_path, name, plain, stored, axes
     ({"z": Z[:8], "x": 2 * X[:8]}, "which are 0.1875 apart"),
     ({"z": Z[:8], "x": X[[0, 1, 2, 3, 4, 5, 6, 9]]}, "the grid's cell 7"),
     ({"lat": 52 + Z[:8], "lon": 4 + X[:8]}, "put the northernmost row first"),
-    ({"time": np.arange(8), "x": X[:8]}, "time"),
 ])
 @pytest.mark.parametrize("attached", [True, False])
 def test_a_map_is_not_laid_against_its_coordinates(case, tmp_path, coordinates, cause, attached):
@@ -124,6 +122,22 @@ def test_a_map_is_not_laid_against_its_coordinates(case, tmp_path, coordinates, 
     if not attached:
         write(path, height=HEIGHTS, **coordinates)
     assert cause in millrace("plan", case(grid=GRID, surface={"path": path}), status=2).stderr
+
+
+@pytest.mark.parametrize("axis, attached, cause", [
+    ("y", True, "varies along y, which is upwards"),
+    ("y", False, "may lie along its y, but by its shape that axis is z"),
+    ("time", True, "lies along time, which is no axis of the box"),
+    ("time", False, "may lie along its time, but by its shape that axis is z"),
+])
+def test_a_height_lies_only_along_z_and_x(case, tmp_path, axis, attached, cause):
+    test_a_map_is_not_laid_against_its_coordinates(
+        case, tmp_path, {axis: np.arange(8), "x": X[:8]}, cause, attached)
+
+
+def test_a_height_may_keep_the_y_of_the_plane_that_it_was_drawn_on(case, tmp_path):
+    path = write(tmp_path / "a.h5", height=HEIGHTS, z=Z[:8], x=X[:8], y=Y[0])
+    millrace("plan", case(grid=GRID, surface={"path": path}))
 
 
 @pytest.mark.parametrize("coordinates, cause", [

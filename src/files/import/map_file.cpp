@@ -119,7 +119,9 @@ class MapFile {
     if (!variable) return std::nullopt;
     require_size(*variable);
     const std::array<StoredAxis, 3> axes = axes_of(*variable);
-    for (const Index direction : {0, 1, 2}) require_place(name, axes, direction, grid);
+    // The ground has no place in y, whichever plane it was drawn on.
+    for (Index direction = name == kMapsOfSurface.front() ? 1 : 0; direction < 3; ++direction)
+      require_place(name, axes, direction, grid);
     return map_of(*variable, axes);
   }
 
