@@ -223,7 +223,9 @@ CANOPY = {"canopy": {"height": 0.3, "drag": 3.0}}
     (LAMINAR | pulsed(0.003, 0.001, 600.0, viscosity=1e-3), 2, 0.01),
     (LAMINAR | pulsed(0.1, 0.2, 20.0, viscosity=0.05, rotation=[0.0, 0.1, 0.0]), 3, 0.02),
     (LAMINAR | {"flow": {"viscosity": 0.05, "bulk_velocity": 1.0, "rotation": [0.0, -0.3, 0.0],
-                         "pulsation": {"amplitude": 0.5, "period": 20.0}}}, 3, 0.02)])
+                         "pulsation": {"amplitude": 0.5, "period": 20.0}}}, 3, 0.02),
+    pytest.param(CANOPY | pulsed(0.0, 0.03, 400.0, viscosity=4e-4), 1, 0.1,
+                 marks=pytest.mark.xfail(strict=True, reason="the swing's friction is estimated"))])
 def test_a_branch_has_the_bulk_velocity_of_phase_0(case, tmp_path, tables, periods, miss):
     """A tide over the canopy is 0.9 from it at first. Its friction is only roughly foreseen."""
     def bulk_after(name, **own):

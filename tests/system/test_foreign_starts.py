@@ -384,6 +384,33 @@ def test_a_field_in_a_moving_frame_is_refused(start, tmp_path, name, frame, flow
     assert f"the mean of {name} misses the walls' velocity" in start(2, **tables)
 
 
+@pytest.mark.parametrize("shape, frame, status", [
+    (lambda height: height**(1 / 7), 0, 0), (lambda height: height**0.1, 0, 0),
+    (lambda height: np.log(height / 1e-5), 0, 0),
+    (lambda height: height**(1 / 7), 0.7, 2), (lambda height: np.tanh(20 * height), -0.2, 2)])
+def test_a_profile_that_steepens_to_its_walls_is_no_moving_frame(start, tmp_path, shape, frame,
+                                                                 status):
+    faces = np.tanh(1.8 * np.linspace(-1, 1, 129)) / np.tanh(1.8)
+    mean = shape(1 - np.abs(faces[1:] + faces[:-1]) / 2)
+    mean *= 1.2 / np.average(mean, weights=np.diff(faces))
+    u = np.tile(mean[:, None, None] - frame, (1, 4, 4))
+    write_field(tmp_path / "start", {"u": u, "v": np.zeros((129, 4, 4)), "w": 0 * u})
+    said = start(status, grid={"size": [4.0, 2.0, 2.0], "cells": [4, 128, 4], "stretch": 1.8},
+                 flow={"re_bulk": 2800})
+    assert status == 0 or "the mean of u misses the walls' velocity" in said
+
+
+@pytest.mark.parametrize("frame, status", [(0.0, 0), (0.5, 2)])
+def test_a_thin_stokes_layer_is_no_moving_frame(start, tmp_path, frame, status):
+    tables = {"grid": {"size": [4.0, 2.0, 2.0], "cells": [8, 48, 8], "stretch": 1.0},
+              "flow": {"re_bulk": 2000, "pulsation": {"amplitude": 0.3, "period": 1.13}}}
+    before = final_field(tmp_path / "parent", **tables, time={"end_time": 1.8})
+    before["u"] -= frame
+    write_field(tmp_path / "start", {each: before[each] for each in "uvw"})
+    said = start(status, **tables)
+    assert status == 0 or "the mean of u misses the walls' velocity" in said
+
+
 @pytest.mark.parametrize("is_stated", [True, False])
 def test_a_velocity_at_the_cells_centres_is_refused(start, tmp_path, is_stated):
     rolls = final_field(tmp_path / "parent", grid=GRID, time={"steps": 2})

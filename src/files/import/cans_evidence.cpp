@@ -6,6 +6,8 @@
 
 #include "analysis/cubic.hpp"
 #include "base/error.hpp"
+#include "case/drives.hpp"
+#include "case/pulsed_bulk.hpp"
 #include "case/scales.hpp"
 
 namespace millrace::inline files {
@@ -115,6 +117,30 @@ ShownWalls shown_walls(const Grid& grid, const MeanOfPlane& mean, const Case& se
                    kLeastMiss * speed)};
 }
 
+// A power law or a log law steepens without bound, and so reaches a wall that any polynomial
+// misses. Its exponent holds or falls with the height, whereas an offset sublayer's rises. `slips`
+// are past the wall, in the first three planes.
+bool steepens_to_wall(const Grid& grid, const std::array<double, 3>& slips) {
+  constexpr double kBent = 0.75;  // a square root's second slope is 0.71 of its first
+  constexpr double kMostRise = 1.25;
+  const auto slope = [&](Index n) {
+    return (slips.at(n + 1) - slips.at(n)) / (grid.y(n + 1) - grid.y(n));
+  };
+  const auto exponent = [&](Index n) {
+    return std::log(slips.at(n + 1) / slips.at(n)) /
+           std::log((1 + grid.y(n + 1)) / (1 + grid.y(n)));
+  };
+  return slope(1) / slope(0) < kBent && exponent(1) > 0 && exponent(1) < kMostRise * exponent(0);
+}
+
+// A pulsation's Stokes layer may run either way. This much of it can hide below the first centre.
+double unresolved_swing(const Grid& grid, const Case& settings) {
+  constexpr double kPeakOverBulk = 1.5;
+  if (!drives_of(settings).pulsation) return 0;
+  const double depths = grid.dy(0) / 2 * std::sqrt(pulse_over_viscosity(settings) / 2);
+  return kPeakOverBulk * std::min(depths, 1.0) * std::abs(swing_of_bulk(settings, 0)[0]);
+}
+
 }  // namespace
 
 Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> in_input,
@@ -172,8 +198,11 @@ void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, const Cas
   const bool is_unturned = settings.flow.rotation[1] == 0;
   const bool runs_past =
       is_unturned && offset * slip(0, 0) > 0 && slip(0, 0) * (slip(1, 0) - slip(0, 0)) < 0;
-  refuse_if(!settings.initial.wall_velocity &&
-                (runs_past || (along_x.is_sure && std::abs(offset) > along_x.miss)),
+  const bool stops_short =
+      along_x.is_sure && std::abs(offset) > along_x.miss &&
+      (grid.ny() < 3 || !steepens_to_wall(grid, {slip(0, 0), slip(1, 0), slip(2, 0)}));
+  refuse_if(!settings.initial.wall_velocity && (runs_past || stops_short) &&
+                scale * std::abs(offset) > unresolved_swing(grid, settings),
             0, offset);
   // Even a log law rises by more than this from its first cell to its second.
   constexpr double kLevel = 0.1;
