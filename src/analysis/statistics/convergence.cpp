@@ -258,7 +258,9 @@ class Judge {
         convection_in(settings_, sampled_.back().first_time, sampled_.back().last_time) > 0)
       return false;
     if (found_.turnovers >= kFewestTurnovers &&
-        repeats_with_cycle(pulse_.pieces(), std::span(course_.vv.values).subspan(kept_.begin)))
+        repeats_with_cycle(pulse_.pieces(), std::span(course_.vv.values).subspan(kept_.begin),
+                           settings_.grid.lx * settings_.grid.lz,
+                           found_.turnovers / static_cast<double>(kept_.size())))
       return true;
     const Range later = turnover_before(places_.back() + 1), earlier = turnover_before(later.begin);
     if (earlier.empty()) return false;

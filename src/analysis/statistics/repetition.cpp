@@ -6,8 +6,13 @@ namespace millrace::inline analysis {
 namespace {
 
 constexpr Index kTermsOfTrend = 3, kLeastFreedom = 5;
-// Turbulence leaves 4% of its vv in a small box of 6 by 3.
-constexpr double kMostUnrepeated = 1e-3;
+// Turbulence leaves 4% of its vv in a small box of 6 by 3. That falls as the root of the
+// eddies in a mean, and the limit stays under a fifth of it.
+double most_unrepeated(double area, double turnovers) {
+  constexpr double kMost = 1e-3, kInSmallBox = 0.04 / 5, kSmallArea = 18, kTurnoversOfEddy = 0.5;
+  const double small_boxes = area / kSmallArea * std::max(turnovers / kTurnoversOfEddy, 1.0);
+  return std::min(kMost, kInSmallBox / std::sqrt(small_boxes));
+}
 
 // The rms of what is left once the harmonics and a slow trend are fitted, over the mean. It is 1 if
 // the windows cannot tell.
@@ -60,11 +65,13 @@ double unrepeated_share(std::span<const Window> windows, std::span<const double>
 }  // namespace
 
 // More windows allow more harmonics, but may hold the tail of a transient.
-bool repeats_with_cycle(std::span<const Window> windows, std::span<const double> means) {
+bool repeats_with_cycle(std::span<const Window> windows, std::span<const double> means, double area,
+                        double turnovers) {
   return std::ranges::any_of(std::array{kHarmonics, kHarmonics / 2}, [&](Index orders) {
     const auto count =
         std::min<Index>(std::ssize(windows), 2 * orders + kTermsOfTrend + kLeastFreedom);
-    return unrepeated_share(windows.last(count), means.last(count)) < kMostUnrepeated;
+    return unrepeated_share(windows.last(count), means.last(count)) <
+           most_unrepeated(area, turnovers);
   });
 }
 
