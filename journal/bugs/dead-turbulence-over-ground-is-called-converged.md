@@ -17,4 +17,8 @@ windows that each last a turnover. That needs no new sums, so stored jobs are ju
 **Under a cycle,** a laminar flow is not steady either. So each window also keeps eight harmonics of its samples' phases, and
 the flow is laminar if those and a parabola in time leave under 1e-3 of vv in the latest 24 or 16 windows. Three dead flows over a
 sinusoid left 4e-6 to 5e-4, and a turbulent one in a box of 6 by 3 left 4e-2. A fit to the whole span failed, since the tail of the
-transient left 6e-3. Windows of 0.4.0 lack the harmonics, and two cycles at once are not fitted.
+transient left 6e-3. Windows of 0.4.0 lack the harmonics.
+
+**Under two cycles,** four harmonics of the second and four beats are fitted too, as if each window's samples were evenly spread. That
+takes 26 windows. It found all of nine laminar wakes, with pulsations of 10 to 70%; two harmonics found five. A flow that
+reverses is still missed.

@@ -107,9 +107,11 @@ def test_turbulence_that_has_died_over_ground_has_not_converged(tmp_path, pulse)
     assert "the turbulence has died away" in run.said["verdict"]
 
 
-@pytest.mark.parametrize("pulse", [{}, pytest.param(
-    {"pulsation": {"amplitude": 0.1, "period": 7.3}},
-    marks=pytest.mark.xfail(strict=True, reason="the harmonics of only one period are kept"))])
+@pytest.mark.parametrize("pulse", [
+    {}, {"pulsation": {"amplitude": 0.1, "period": 7.3}},
+    {"pulsation": {"amplitude": 0.7, "period": 13.0}},
+    pytest.param({"pulsation": {"amplitude": 2.0, "period": 17.3}},
+                 marks=pytest.mark.xfail(strict=True, reason="four of its harmonics are fitted"))])
 def test_a_wake_that_only_follows_its_forcing_is_laminar(tmp_path, pulse):
     wave = {"amplitude": 0.3, "period": 5.0, "wavenumber": 0.0 if pulse else 2 * np.pi / 3}
     run = Run(tmp_path, **FARM | {"walls": OPEN | {"oscillation": wave}}, initial=LAMINAR,

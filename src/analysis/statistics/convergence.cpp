@@ -258,7 +258,8 @@ class Judge {
         convection_in(settings_, sampled_.back().first_time, sampled_.back().last_time) > 0)
       return false;
     if (found_.turnovers >= kFewestTurnovers &&
-        repeats_with_cycle(pulse_.pieces(), std::span(course_.vv.values).subspan(kept_.begin),
+        repeats_with_cycle(settings_, pulse_.pieces(),
+                           std::span(course_.vv.values).subspan(kept_.begin),
                            settings_.grid.lx * settings_.grid.lz,
                            found_.turnovers / static_cast<double>(kept_.size())))
       return true;

@@ -7,7 +7,7 @@ namespace millrace::inline analysis {
 
 // Whether a positive number with those means in the windows has come to do so. Each is over
 // `area` of the walls, and lasts `turnovers`.
-bool repeats_with_cycle(std::span<const Window> windows, std::span<const double> means, double area,
-                        double turnovers);
+bool repeats_with_cycle(const Case& settings, std::span<const Window> windows,
+                        std::span<const double> means, double area, double turnovers);
 
 }  // namespace millrace::inline analysis

@@ -109,12 +109,14 @@ InPlane Window::mean_pulse(const Case& settings) const {
   if (pulse_weight == weight) return {pulse[0] / weight, pulse[1] / weight};
   if (const auto known = mean_phase(); known && !walls_swing(settings))
     return {known->real(), known->imag()};
-  const Pulsation& pulsation = drives_of(settings).pulsation.value();
+  return even_phase(drives_of(settings).pulsation.value().period);
+}
+
+InPlane Window::even_phase(double period) const {
   const auto count = static_cast<double>(samples);
-  const double reach = std::numbers::pi / pulsation.period * (last_time - first_time) * count /
-                       std::max(count - 1, 1.0);
-  return phase_at(pulsation.period, middle_time(*this),
-                  reach > 0 ? portable::sin(reach) / reach : 1);
+  const double reach =
+      std::numbers::pi / period * (last_time - first_time) * count / std::max(count - 1, 1.0);
+  return phase_at(period, middle_time(*this), reach > 0 ? portable::sin(reach) / reach : 1);
 }
 
 std::array<InPlane, 2> Window::mean_wall_shifts() const {

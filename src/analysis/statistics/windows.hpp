@@ -55,6 +55,7 @@ struct Window {
   std::optional<Phasor> mean_phase() const;
   // For samples whose phases were not kept, it takes them to be evenly spread in time.
   InPlane mean_pulse(const Case& settings) const;
+  InPlane even_phase(double period) const;  // likewise, for any period
   std::array<InPlane, 2> mean_wall_shifts() const;
 };
 

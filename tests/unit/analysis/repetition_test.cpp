@@ -22,7 +22,7 @@ bool repeats(double scatter, double area, double turnovers) {
     windows.push_back(Window::of_sample(settings, time, 1));
     means.push_back(0.5 * windows.back().pulse[0] + std::normal_distribution(1.0, scatter)(random));
   }
-  return repeats_with_cycle(windows, means, area, turnovers);
+  return repeats_with_cycle(settings, windows, means, area, turnovers);
 }
 
 TEST(Repetition, TheSmallScatterOfManyEddiesIsNoLaminarFlow) {
