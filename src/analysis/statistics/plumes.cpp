@@ -21,7 +21,7 @@ double convection_of_ramp(Case settings, double first, double last) {
     scalar.source -= std::clamp(0.0, std::ranges::min(rates), std::ranges::max(rates));
   }
   const double middle = (first + last) / 2;
-  return driven_convection(std::move(settings), middle, middle);
+  return driven_convection(settings, middle, middle);
 }
 
 }  // namespace
