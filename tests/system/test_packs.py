@@ -227,3 +227,23 @@ def test_a_pack_replaces_only_one_that_led_to_it(start_cluster, case, tmp_path):
     extend(cluster, job, 30)
     assert is_refused()
     assert {path: path.read_bytes() for path in pack.glob("part-*")} == later
+
+
+@pytest.mark.parametrize("output", ["snapshot_times=[0.15]", "probes=[[1.0, 0.0, 1.0]]"])
+def test_a_pack_gives_up_output_only_if_its_user_has(start_cluster, case, tmp_path, output):
+    cluster, pack = start_cluster(workers=1), tmp_path / "pack"
+    job = cluster.submit(case(time={"steps": 10, "dt": 0.01}))
+    cluster.wait_for(job)
+    cluster.down()
+    shutil.copytree(cluster.folder, tmp_path / "backup")
+    cluster.up().command("amend", job, "--set", "time.steps=20", "--set", f"output.{output}")
+    extend(cluster, job, 20)
+    cluster.command("pack", job, "--out", pack)
+    spare = shutil.copytree(pack, tmp_path / "spare")
+    extend(cluster, job, 25)
+    cluster.command("archive", job, "--out", tmp_path / "archive")
+    cluster.command("pack", job, "--out", spare)
+
+    extend(restore(cluster, tmp_path / "backup"), job, 30)
+    assert "the only copy" in cluster.command("pack", job, "--out", pack, status=2).stderr
+    assert cluster.status(unpack(cluster, pack))["saved_step"] == 20

@@ -7,6 +7,7 @@
 #include "case/packed_rows.hpp"
 #include "cluster/client/held_job.hpp"
 #include "files/export/dataset_sequence.hpp"
+#include "files/export/history_note.hpp"
 #include "files/export/resumable_file.hpp"
 #include "files/pending_file.hpp"
 #include "files/slabs.hpp"
@@ -60,6 +61,30 @@ bool has_led_to(const PackIndex& old, const Path& folder, HeldJob& job, Step ste
     if (row.step <= old.step) add(own, row);
   });
   return packed == own;
+}
+
+// The attempts up to the pack, as a status lists them.
+Json history_of(const PackIndex& index) {
+  if (!index.records.contains("attempt")) return Json::array();
+  return parse_cbor(index.records.at("attempt").get_binary()).at("record").at("history");
+}
+
+// By their contents, since another attempt gives the same output another name.
+auto output_of(const PackIndex& index) {
+  std::set<std::tuple<DatasetKind, Step, Rank, std::uint64_t>> shards;
+  for (const auto& [manifest, is_snapshot] : index.datasets)
+    if (is_snapshot || manifest.id.kind == DatasetKind::records)
+      for (const ShardRecord& shard : manifest.shards)
+        shards.emplace(manifest.id.kind, manifest.id.step, shard.rank, shard.checksum);
+  return shards;
+}
+
+// A job that has only gone on lacks just what its user has let go. One that has repeated the steps
+// may have been asked for other output.
+bool accounts_for_output(const PackIndex& old, const PackIndex& index, const Json& status) {
+  const Json then{{"history", history_of(old)}, {"saved_step", old.step}};
+  return has_only_gone_on(status, note_up_to(old.step, then)) ||
+         std::ranges::includes(output_of(index), output_of(old));
 }
 
 // The pack that the new one replaces. Only one of a single part can stay whole until then.
@@ -183,6 +208,11 @@ Step pack_held(HeldJob& held, const Path& folder, const Part& part, const Folder
     fail<BadInput>(
         "{} holds a pack of job {} at step {}, with steps that this cluster's job does not have; "
         "name another --out, or remove it",
+        folder.string(), replaced->job, replaced->step);
+  if (replaced && !accounts_for_output(*replaced, index, held.status()))
+    fail<BadInput>(
+        "{} holds a pack of job {} at step {}, which may have the only copy of some snapshots, "
+        "planes or probes; name another --out, or remove it",
         folder.string(), replaced->job, replaced->step);
   for (Index fetches = 0; !has_sound_data(index, folder); ++fetches) {
     if (fetches == kMostFetches)
