@@ -125,6 +125,16 @@ def test_an_empty_mount_point_takes_no_copy(start_cluster, case, folder):
     kept_at_rest(cluster, job)
 
 
+def test_python_warns_of_a_deleted_job_that_has_no_copy(start_cluster, case, folder, package):
+    cluster = start_cluster(workers=1)
+    keep(cluster, folder)
+    shutil.rmtree(folder.address)
+    job = cluster.submit(case(time={"steps": 2}))
+    cluster.wait_for(job)
+    with pytest.warns(UserWarning, match="job 1 is deleted, but it has no kept copy"):
+        package.Cluster(cluster.folder).delete(job)
+
+
 def test_a_later_index_by_a_known_leader_is_anothers(twice_kept, folder):
     """So it is for records from a snapshot that was taken while that leader was copying."""
     cluster, job, kept = twice_kept

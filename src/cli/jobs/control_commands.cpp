@@ -87,7 +87,8 @@ std::string delete_job(Client& client, const std::string& job) {
     try {
       const std::string warning =
           client.order(job_path(job) + "/delete", request).value("warning", "");
-      return fmt::format("Job {} is deleted{}{}\n", job, warning.empty() ? "" : "; ", warning);
+      if (!warning.empty()) remark(fmt::format("Warning: job {} is deleted, but {}", job, warning));
+      return fmt::format("Job {} is deleted\n", job);
     } catch (const Postponed& copy) {
       if (!has_waited) client.announce(fmt::format("Waiting: {}", copy.what()));
     }

@@ -59,6 +59,16 @@ class KeptCopies : public WeakSaves {
     return most;
   }
 
+  // Gives the warning.
+  std::string delete_job() {
+    for (Index tries = 0; tries < 60; ++tries) {
+      if (const Reply reply = world_.ask("delete", job_); reply.status == 200)
+        return reply.body.value("warning", "");
+      world_.run_for(1);
+    }
+    return "it is not deleted";
+  }
+
   Target target_{world_, 60};
 };
 
@@ -126,6 +136,89 @@ TEST_F(KeptCopies, ADeletionWaitsForTheLastCopy) {
   while (world_.ask("delete", job_).status == 503) world_.run_for(1);
   EXPECT_TRUE(world_.leader().queue().empty());
   EXPECT_EQ(target_.generations.rbegin()->second.front().id.step, Step(100));
+}
+
+TEST_F(KeptCopies, ADeletionWaitsForTheFirstCopyInANewTarget) {
+  start(small_case(1, 40));
+  await_copy_of(40);
+  name_target({"/next"});
+  EXPECT_EQ(delete_job(), "");
+  EXPECT_THAT(target_.generations.rbegin()->first, HasSubstr("/next/"));
+}
+
+TEST_F(KeptCopies, ADeletionWaitsUntilDamagedOutputIsWrittenAgain) {
+  start(with_output(100));
+  await_copy_of(100);
+  Generation output = record().generations.back();
+  output.save = *world_.store.kept.begin();
+  target_.damaged = {output.save};
+  tell_of_save(output, {{"damage", "it fails its checksum"}});
+  EXPECT_EQ(delete_job(), "");
+  EXPECT_TRUE(target_.damaged.empty());
+}
+
+TEST_F(KeptCopies, ADeletionTellsOfOutputThatNoCopyCanGet) {
+  start(with_output(200, 6));
+  world_.run_until([&] { return saved() >= 100; }, 50);
+  lose_copies(DatasetKind::save, Step(70));
+  await_copy_of(200);
+  world_.ask("keep", "", {{"every", 1}});
+  EXPECT_THAT(delete_job(), HasSubstr("lacks snapshots"));
+}
+
+TEST_F(KeptCopies, ADeletionDoesNotWaitBehindOtherJobsHungCopies) {
+  target_.seconds = kForEver;
+  for (Index jobs = 0; jobs < 9; ++jobs) {
+    job_ = world_.submit(small_case(1, 10));
+    world_.run_until(job_, "finished", 60);
+  }
+  EXPECT_EQ(delete_job(), "it has no kept copy");
+}
+
+TEST_F(KeptCopies, AnUnreadableIndexOfASnapshotIsTriedOnceInAnInterval) {
+  start(with_output(70));
+  await_copy_of(70);
+  const Generation older = record().generations.back();
+  ASSERT_EQ(std::ranges::count(world_.store.kept, older.save), 1);
+  target_.unread_indexes[older.index] = "Input/output error";
+  world_.ask("extend", job_, {{"steps", 80}});
+  await_copy_of(80);
+  const Index copies = target_.copies;
+  world_.run_for(200);
+  EXPECT_THAT(target_.copies - copies, testing::AnyOf(3, 4));
+  EXPECT_THAT(warnings(), HasSubstr("could not be read back"));
+}
+
+TEST_F(KeptCopies, ARebuildFromTheTargetDoesNotSayThatItIsStillAway) {
+  start();
+  await_copy_of(10);
+  target_.denies_until = world_.now + 100;
+  world_.run_for(95);
+  EXPECT_THAT(warnings(), HasSubstr("cannot be written"));
+  replace_all_disks();
+  world_.run_until([&] { return target_.shards_fetched > 0; }, 200);
+  EXPECT_EQ(status()["kept_trouble"], Json());
+}
+
+TEST_F(KeptCopies, AFolderWithGenerationsAndNoMarkIsKnownByThem) {
+  start(small_case(1, 40));
+  await_copy_of(40);
+  world_.run_for(10);
+  const std::vector<Generation> made = record().generations;
+  Bytes& file = world_.store.state.records.at("ledger");
+  auto ledger = leader::unpack<leader::Ledger>(file);
+  ledger.keep->is_marked = false;  // as 0.4.0 left it
+  file = leader::pack(ledger);
+  target_.seconds = kForEver;
+  world_.records = leader::Records::maybe_old;
+  world_.replace_leader(0);
+  start();
+  world_.run_for(10);
+  ASSERT_EQ(world_.leader().errands().size(), 2);
+  for (const auto& errand : world_.leader().errands()) {
+    EXPECT_TRUE(std::get<CopyErrand>(errand->task).needs_mark);
+    EXPECT_EQ(std::get<CopyErrand>(errand->task).landmarks, made);
+  }
 }
 
 TEST_F(KeptCopies, ABranchsStartIsFetchedThoughItsParentHasSavedSince) {

@@ -64,7 +64,11 @@ void Target::copy(const Errand& errand, const CopyErrand& task) {
   }
   require(generations.emplace(folder + index, std::move(written)).second, "an index is replaced");
   ++copies;
-  report(errand.id, {{"index", index}, {"lacks_output", lacks_output}, {"absent", absent}},
+  report(errand.id,
+         {{"index", index},
+          {"lacks_output", lacks_output},
+          {"absent", absent},
+          {"unread", unread_indexes}},
          [=, this](const Reply& reply) {
            if (reply.status != 200) return;
            scrubs += reply.body.at("scrubs") == true ? 1 : 0;

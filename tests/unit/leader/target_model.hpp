@@ -20,6 +20,7 @@ class Target {
   bool is_taken = false;        // the next copy finds another cluster's index
   std::set<DatasetId> damaged;  // until they are written again
   std::set<DatasetId> unreadable;
+  std::map<std::string, std::string> unread_indexes;  // with why
 
   std::map<std::string, std::vector<Manifest>> generations;  // by the address of their index
   bool ends_scrubs = true;

@@ -103,7 +103,8 @@ class GenerationWriter {
     const auto is_there = [&](const leader::Generation& each) {
       return may_have(*target, Path(each.place).filename() / each.index);
     };
-    if (task_.needs_mark && std::ranges::none_of(task_.record.generations, is_there))
+    if (task_.needs_mark && std::ranges::none_of(task_.record.generations, is_there) &&
+        std::ranges::none_of(task_.landmarks, is_there))
       fail(
           "{} has no file {}, so it may not be mounted; if it is, run `millrace cluster keep` with "
           "it again",

@@ -7,6 +7,8 @@ namespace millrace::leader {
 namespace {
 
 constexpr double kLeastSlowSeconds = 10;
+constexpr const char* kLacksOutput =
+    "its kept copy lacks snapshots or records that could not be read";
 
 Index failures_at(const Job& job, const Generation& generation, const DatasetId& id) {
   const Index* const count = find(job.keeping.failed_fetches, Keeping::Kept(generation.place, id));
@@ -24,12 +26,16 @@ std::vector<const Generation*> shown_generations(const Job& job) {
   return shown;
 }
 
+bool has_lost_its_save(const Cluster& cluster, const Job& job) {
+  const std::optional<DatasetId>& id = job.durable->progress.save;
+  const Dataset* const save = id ? find(cluster.datasets, *id) : nullptr;
+  return save != nullptr && is_unreadable(*save);
+}
+
 std::optional<std::string> why_not_fetched(const Cluster& cluster, const Job& job) {
   const std::vector<const Generation*> shown = shown_generations(job);
-  const std::optional<DatasetId>& id = job.durable->progress.save;
-  if (shown.empty() || !id || way_to(cluster, shown.back()->place)) return std::nullopt;
-  const Dataset* const save = find(cluster.datasets, *id);
-  if (save == nullptr || !is_unreadable(*save)) return std::nullopt;
+  if (shown.empty() || way_to(cluster, shown.back()->place) || !has_lost_its_save(cluster, job))
+    return std::nullopt;
   return fmt::format(
       "the cluster no longer reads its kept copy; name that target again, or make a new job with "
       "`millrace unpack {}`",
@@ -38,6 +44,37 @@ std::optional<std::string> why_not_fetched(const Cluster& cluster, const Job& jo
 
 bool is_slow(const Cluster& cluster, const RunningCopy& copy) {
   return cluster.now - copy.began > std::max(cluster.ledger.keep->every / 2, kLeastSlowSeconds);
+}
+
+// Its own copy is slow, or all those are whose turn comes first.
+bool is_held_up(const Cluster& cluster, const Job& job) {
+  if (const RunningCopy* const copy = find(cluster.copying, job.id)) return is_slow(cluster, *copy);
+  return cluster.copying.size() >= kMostCopies &&
+         std::ranges::all_of(cluster.copying,
+                             [&](const auto& each) { return is_slow(cluster, each.second); });
+}
+
+// What any new generation would put right.
+std::optional<std::string> why_outdated(const KeepTarget& target, const Job& job) {
+  const std::vector<const Generation*> shown = shown_generations(job);
+  if (shown.empty()) return "it has no kept copy";
+  const Generation& last = *shown.back();
+  if (last.save != job.progress().save)
+    return fmt::format("its kept copy ends at step {}, and not {}", last.save.step,
+                       job.progress().saved());
+  if (last.place != job.progress().kept.place || last.began < target.named)
+    return fmt::format("its kept copy in {} was still to be checked or made anew", last.place);
+  if (last.edition != kept_edition(job.next))
+    return "its kept copy was made before its last change";
+  return std::nullopt;
+}
+
+// Whether the copy under way has output that the last generation could not get.
+bool is_being_completed(const Cluster& cluster, const Job& job) {
+  const RunningCopy* const copy = find(cluster.copying, job.id);
+  return copy != nullptr && shown_generations(job).back()->lacks_output &&
+         copy->task().lost.empty() &&
+         std::ranges::none_of(copy->task().items, &CopyErrand::Item::is_unreadable);
 }
 
 }  // namespace
@@ -117,19 +154,45 @@ bool joins_wait_for_target(const Cluster& cluster, const Job& job) {
   return cluster.ledger.keep && uncopied_records(cluster, job) <= 2 * kMostUncopiedRecords;
 }
 
-bool lacks_last_copy(const Cluster& cluster, const Job& job) {
-  if (!cluster.ledger.keep || job.life().is_active() || !job.progress().save) return false;
-  const std::vector<const Generation*> shown = shown_generations(job);
-  return shown.empty() || shown.back()->save != job.progress().save;
+std::string kept_edition(const JobRecord& record) {
+  const JobSpec& spec = *record.spec;
+  return fmt::format("{} {} {:x}{}", spec.revision, spec.wanted, checksum(bytes_of(spec.case_text)),
+                     record.progress.life.is(Phase::finished) ? " finished" : "");
+}
+
+bool can_be_mended(const Cluster& cluster, const Job& job) {
+  const Keeping& keeping = job.keeping;
+  const auto can_be_written = [&](const Keeping::Kept& kept) {
+    const Dataset* const dataset = find(cluster.datasets, kept.second);
+    return dataset != nullptr && !is_unreadable(*dataset) &&
+           (dataset->next.kept || job.progress().save == kept.second);
+  };
+  for (const auto& [kept, why] : keeping.unread)
+    if (can_be_written(kept) && !keeping.tried_in_vain.contains(kept)) return true;
+  return std::ranges::any_of(keeping.unsound, can_be_written) ||
+         std::ranges::any_of(job.progress().kept.generations, [&](const Generation& each) {
+           return keeping.unsound.contains({each.place, each.save});
+         });
+}
+
+std::optional<std::string> lack_of_last_copy(const Cluster& cluster, const Job& job) {
+  if (!cluster.ledger.keep || job.life().is_active() || !job.progress().save) return std::nullopt;
+  if (auto why = why_outdated(*cluster.ledger.keep, job)) return why;
+  if (shown_generations(job).back()->lacks_output) return kLacksOutput;
+  if (auto trouble = kept_trouble(cluster, job)) return trouble;
+  if (can_be_mended(cluster, job)) return "its kept copy was still to be mended";
+  return std::nullopt;
 }
 
 bool awaits_last_copy(const Cluster& cluster, const Job& job) {
-  if (!lacks_last_copy(cluster, job) || job.spec().is_placeholder() || !job.next.attempt)
+  if (!lack_of_last_copy(cluster, job) || job.spec().is_placeholder() || !job.next.attempt)
     return false;
   const Dataset* const save = find(cluster.datasets, *job.progress().save);
-  const RunningCopy* const copy = find(cluster.copying, job.id);
-  return save != nullptr && !is_unreadable(*save) && job.keeping.copies.failures == 0 &&
-         (copy == nullptr || !is_slow(cluster, *copy));
+  if (save == nullptr || is_unreadable(*save) || job.keeping.copies.failures > 0 ||
+      is_held_up(cluster, job))
+    return false;
+  return why_outdated(*cluster.ledger.keep, job) || can_be_mended(cluster, job) ||
+         is_being_completed(cluster, job);
 }
 
 Json kept_view(const Cluster& cluster, const Job& job) {
@@ -152,7 +215,8 @@ std::optional<std::string> kept_trouble(const Cluster& cluster, const Job& job) 
   if (!keeping.fetches.trouble.empty())
     return "its kept copy cannot be read: " + keeping.fetches.trouble;
   if (!keeping.damage.empty()) return "its kept copy is damaged: " + keeping.damage;
-  if (!keeping.copies.trouble.empty())
+  // No copy is tried without a save, so the target may long since have come back.
+  if (!keeping.copies.trouble.empty() && !has_lost_its_save(cluster, job))
     return "its kept copy cannot be written: " + keeping.copies.trouble;
   if (!keeping.unread.empty())
     return "its kept copy could not be read back: " + keeping.unread.begin()->second;
@@ -161,8 +225,7 @@ std::optional<std::string> kept_trouble(const Cluster& cluster, const Job& job) 
     return fmt::format("its kept copy is slow to write: that of step {} has taken {:.0f} s so far",
                        copy->generation.save.step, cluster.now - copy->began);
   const std::vector<Generation>& generations = job.durable->progress.kept.generations;
-  if (!generations.empty() && generations.back().lacks_output)
-    return "its kept copy lacks snapshots or records that could not be read";
+  if (!generations.empty() && generations.back().lacks_output) return kLacksOutput;
   return std::nullopt;
 }
 

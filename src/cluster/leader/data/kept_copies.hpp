@@ -33,9 +33,16 @@ Index uncopied_records(const Cluster& cluster, const Job& job);
 // False with no target, or if it has fallen so far behind that the datasets would swamp the leader.
 bool joins_wait_for_target(const Cluster& cluster, const Job& job);
 
-// Whether the cluster keeps copies, and has none of the last save of this job, which has stopped.
-bool lacks_last_copy(const Cluster& cluster, const Job& job);
-// Moreover, nothing is known to keep that copy from being made soon.
+inline constexpr std::size_t kMostCopies = 8;  // at once
+
+// As Generation::edition. Cheaper than edition_of, since it is asked of every job each second.
+std::string kept_edition(const JobRecord& record);
+// By writing a dataset again, or by giving up a generation whose save is damaged.
+bool can_be_mended(const Cluster& cluster, const Job& job);
+
+// A sentence, if the cluster keeps copies, and that of this job, which has stopped, falls short.
+std::optional<std::string> lack_of_last_copy(const Cluster& cluster, const Job& job);
+// Whether a copy would make up for some of that, and nothing is known to keep it from ending soon.
 bool awaits_last_copy(const Cluster& cluster, const Job& job);
 
 // For a job's status. Null if it has no copy that is thought to be sound.

@@ -12,21 +12,14 @@
 namespace millrace::leader {
 namespace {
 
-constexpr std::size_t kMostCopies = 8;  // at once
 constexpr std::size_t kMostBeginners = 16;
+constexpr std::size_t kMostLandmarks = 16;
 // A place is read back once in this many intervals, and has a new generation at least as often.
 constexpr double kIntervalsBetweenLooks = 24;
 // The workers' disks hold a further save for as long as its copy takes.
 constexpr double kLongestSpreadSeconds = 120;
 constexpr double kSpreadOfInterval = 0.25;
 constexpr const char* kHold = "for the kept copy";
-
-// Cheaper than edition_of, since it is asked of every job each second.
-std::string kept_edition(const JobRecord& record) {
-  const JobSpec& spec = *record.spec;
-  return fmt::format("{} {} {:x}{}", spec.revision, spec.wanted, checksum(bytes_of(spec.case_text)),
-                     record.progress.life.is(Phase::finished) ? " finished" : "");
-}
 
 // A scrub follows a copy, and does not outlast its leader.
 bool awaits_scrub(const Job& job) {
@@ -38,19 +31,6 @@ std::set<DatasetId> in_doubt(const Keeping& keeping) {
   for (const auto& [place, id] : keeping.unsound) ids.insert(id);
   for (const auto& [kept, why] : keeping.unread) ids.insert(kept.second);
   return ids;
-}
-
-// By writing a dataset again, or by giving up a generation whose save is damaged.
-bool can_be_mended(const Cluster& cluster, const Job& job) {
-  const auto can_be_written = [&](const DatasetId& id) {
-    const Dataset* const dataset = find(cluster.datasets, id);
-    return dataset != nullptr && !is_unreadable(*dataset) &&
-           (dataset->next.kept || job.progress().save == id);
-  };
-  return std::ranges::any_of(in_doubt(job.keeping), can_be_written) ||
-         std::ranges::any_of(job.progress().kept.generations, [&](const Generation& each) {
-           return job.keeping.unsound.contains({each.place, each.save});
-         });
 }
 
 void settle_scrub(Cluster& cluster, Job& job) {
@@ -138,11 +118,24 @@ void note_beginning(Cluster& cluster, Job& job, Step step) {
   cluster.touch(job.id);
 }
 
+// An earlier release left no mark in the folder that it was given.
+std::vector<Generation> landmarks_of(const Cluster& cluster, const KeepTarget& target) {
+  std::vector<Generation> landmarks;
+  if (target.is_marked) return landmarks;
+  for (const auto& [id, job] : cluster.jobs)
+    for (const Generation& each : job.progress().kept.generations)
+      if (each.began >= target.named && is_entry_of(each.place, target.place.address) &&
+          landmarks.size() < kMostLandmarks)
+        landmarks.push_back(each);
+  return landmarks;
+}
+
 void begin_copy(Cluster& cluster, Job& job) {
   const KeepTarget& target = *cluster.ledger.keep;
   const auto& [spec, attempt, progress] = *job.durable;
   note_beginning(cluster, job, progress.saved());
   const KeptRecord& record = job.progress().kept;
+  const std::vector<Generation> landmarks = landmarks_of(cluster, target);
   CopyErrand task{.job = job.id,
                   .user = spec->user,
                   .submitted = spec->submitted,
@@ -151,7 +144,8 @@ void begin_copy(Cluster& cluster, Job& job) {
                   .items = hold_items(cluster, job, *progress.save),
                   .record = record,
                   .author = cluster.author,
-                  .needs_mark = target.is_marked,
+                  .needs_mark = target.is_marked || !landmarks.empty(),
+                  .landmarks = landmarks,
                   .lost = lost_manifests(cluster, job),
                   .unsound = in_doubt(job.keeping),
                   .seconds = seconds_to_spread(target, job)};
@@ -296,10 +290,13 @@ std::vector<DatasetId> settle_unread(Cluster& cluster, Job& job, const CopyErran
     const auto& [place, id] = each.first;
     return place != record.place || mends(task, id) || generation_with(cluster, job, id) == nullptr;
   });
+  job.keeping.tried_in_vain.clear();
   for (const Json unread = report.value("unread", Json::object());
-       const Generation& each : record.generations)
-    if (unread.contains(each.index))
-      note_unread(cluster, job, {each.place, each.save}, unread[each.index]);
+       const Generation& each : record.generations) {
+    if (!unread.contains(each.index)) continue;
+    note_unread(cluster, job, {each.place, each.save}, unread[each.index]);
+    if (mends(task, each.save)) job.keeping.tried_in_vain.emplace(each.place, each.save);
+  }
   std::vector<DatasetId> left;
   left.reserve(job.keeping.unread.size());
   for (const auto& [kept, why] : job.keeping.unread) left.push_back(kept.second);

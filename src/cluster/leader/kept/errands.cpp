@@ -104,7 +104,10 @@ Json take_scrub(Cluster& cluster, const Json& body) {
   if (generation == nullptr) return {{"is_kept", false}};
   if (body.contains("damage")) note_damage(cluster, *job, place, id, body.at("damage"));
   if (body.contains("unread")) note_unread(cluster, *job, kept, body.at("unread"));
-  if (body.contains("is_sound")) job->keeping.unread.erase(kept);
+  if (body.contains("is_sound")) {
+    job->keeping.unread.erase(kept);
+    job->keeping.tried_in_vain.erase(kept);
+  }
   Json answer{{"is_kept", true},
               {"way", way_to(cluster, place)},
               {"seconds", seconds_to_read_back(cluster, *job)}};

@@ -102,13 +102,7 @@ Answer delete_job(Cluster& cluster, Job& job, const Request& request) {
   if (awaits_last_copy(cluster, job))
     throw Rejection(503, fmt::format("the last kept copy of job {} is being written", job.id));
   Json view = deleted_view(job.id);
-  if (lacks_last_copy(cluster, job)) {
-    const Json kept = kept_view(cluster, job);
-    view["warning"] = kept.is_null()
-                          ? "it has no kept copy"
-                          : fmt::format("its kept copy ends at step {}, and not {}",
-                                        kept.at("step").get<Step>(), job.progress().saved());
-  }
+  if (const auto lack = lack_of_last_copy(cluster, job)) view["warning"] = *lack;
   carry_out(cluster, job, request);
   return answer(std::move(view));
 }

@@ -71,6 +71,7 @@ struct Keeping {
   bool hurries = false;                // its last copy was given up for room
   bool owes_look = false;              // the records may be older than what its place has
   std::map<Kept, std::string> unread;  // why each could not be read back
+  std::set<Kept> tried_in_vain;  // those that the last copy wrote again, and still could not read
   std::map<Kept, Index> failed_fetches;
   std::set<Kept> unsound;  // found damaged, or not there
   std::string damage;      // the last that was found
@@ -101,8 +102,9 @@ struct CopyErrand {
   std::vector<Item> items;  // the save first
   KeptRecord record;        // with this generation begun
   Index author = 0;
-  bool needs_mark = false;      // as KeepTarget::is_marked
-  std::vector<DatasetId> lost;  // whose manifests only the place may still have
+  bool needs_mark = false;            // since the folder is known to have had that, or generations
+  std::vector<Generation> landmarks;  // of other jobs, by which an unmarked folder is known
+  std::vector<DatasetId> lost;        // whose manifests only the place may still have
   std::set<DatasetId> unsound;  // whose files are read, and written again unless they are sound
   double seconds = 0;           // as in Delivery
 };
