@@ -9,6 +9,10 @@
 | Output that was lost before it was copied has a sound place called damaged | True in the leader's model. A copy now reports what has no files there. `KeptCopies.OutputThatWasLostBeforeItWasCopiedIsNotSoughtThere` |
 | After a restore, a place with only later generations is just called damaged | The warning now says that `unpack` finds those |
 | With few workers up, a fetch waits ten minutes | Meant, so that they are not filled with what the others will bring back. The manual had left it out |
+| "Cannot be written" stays in `status` throughout a rebuild from the target | True, since no copy is tried without a save. It is no longer shown then. `KeptCopies.ARebuildFromTheTargetDoesNotSayThatItIsStillAway` |
+| In an outage, 429 datasets of records had only one join | A limit of speed, not fixed. Joins go one at a time, with 64 parts each, and a tiny job that saves twelve times a second outruns them on a busy machine: 1,236 datasets after 130 s. In one run each of 75 s, 0.4.0 reached 367, and a cluster with no target 176 |
+| After a rebuild of 468 attempts, `logs` no longer says "joined again" | By reading, meant: it keeps 300 events, and only 20 about saves |
+| The same s3:// address on another server counts as a renewal, and `--off` forgets former keys | True by reading, and left. Each job is copied again, since its indexes are not found there. The old server keeps its files, which `unpack` reads with its keys |
 
 ## Not fixed
 

@@ -103,7 +103,7 @@ struct CopyErrand {
   KeptRecord record;        // with this generation begun
   Index author = 0;
   bool needs_mark = false;            // since the folder is known to have had that, or generations
-  std::vector<Generation> landmarks;  // of other jobs, by which an unmarked folder is known
+  std::vector<Generation> landmarks;  // of any job, by which an unmarked folder is known
   std::vector<DatasetId> lost;        // whose manifests only the place may still have
   std::set<DatasetId> unsound;  // whose files are read, and written again unless they are sound
   double seconds = 0;           // as in Delivery
