@@ -2,7 +2,6 @@
 
 #include <cmath>
 #include <mutex>
-#include <utility>
 
 #include "case/bisection.hpp"
 
@@ -25,20 +24,6 @@ Box columns_of(const Relief& relief, const Grid& grid) {
   return columns;
 }
 
-// A map's crest stands at a cell's centre, between two points of the velocity that crosses it. Both
-// see the surface raised by this much, so that the higher of them is level with the crest.
-// Otherwise a ridge of one cell would stop the flow only up to half its height.
-double lift_at(const Relief& relief, int component, Index k, Index i) {
-  if (!relief.map || component == kV) return 0;
-  const auto height = [&](Index ahead) -> double {
-    return component == kU ? relief.map->at(0, k, i + ahead) : relief.map->at(0, k + ahead, i);
-  };
-  const auto missed = [&](Index cell) {
-    return (height(cell) - std::max(height(cell - 1), height(cell + 1))) / 2;
-  };
-  return std::max({missed(-1), missed(0), 0.0});
-}
-
 // The points of one component above one place.
 class Column {
  public:
@@ -51,14 +36,8 @@ class Column {
         on_faces_(component == kV),
         x_((static_cast<double>(i) + (component == kU ? 0 : 0.5)) * grid_.dx()),
         z_((static_cast<double>(k) + (component == kW ? 0 : 0.5)) * grid_.dz()),
-        lift_(lift_at(relief_of(settings), component, k, i)),
-        surface_(surface_towards({{}, 0, 0}, 0)) {
-    for (Side& side : sides_) {
-      side.lift =
-          lift_at(relief_of(settings), component, k + std::lround(side.step[1] / grid_.dz()),
-                  i + std::lround(side.step[0] / grid_.dx()));
-      side.surface = surface_towards(side, 1);
-    }
+        surface_(surface_towards({}, 0)) {
+    for (Side& side : sides_) side.surface = surface_towards(side.step, 1);
   }
 
   double rate(Index j) const {
@@ -75,7 +54,7 @@ class Column {
       add_cut((y - surface_) / down, down, on_faces_ ? grid_.gap(j) : grid_.dy(j));
     for (const Side& side : sides_) {
       const double length = std::abs(side.step[0] + side.step[1]);
-      if (y <= side.surface) add_cut(part_to_surface(side, y), length, length);
+      if (y <= side.surface) add_cut(part_to_surface(side.step, y), length, length);
     }
     return nearest < kNearest ? kRateInSolid : settings_.flow.viscosity * std::max(sum, 0.0);
   }
@@ -83,14 +62,6 @@ class Column {
   // The ground in cell j, less the fluid below it, if its point is the lowest that is not solid.
   double share_of_floor(Index j) const {
     return on_faces_ ? 0 : std::clamp((seen_surface() - grid_.y_faces[j]) / grid_.dy(j), -1.0, 1.0);
-  }
-
-  // The part of cell j that its points take for ground only because of lift_at.
-  double share_of_lift(Index j) const {
-    const auto below = [&](double y) {
-      return std::clamp((y - grid_.y_faces[j]) / grid_.dy(j), 0.0, 1.0);
-    };
-    return below(surface_) - below(surface_ - lift_);
   }
 
   // What its points that are not solid add to their shares below the crests, for cubes to have
@@ -108,16 +79,13 @@ class Column {
  private:
   struct Side {
     InPlane step;  // to the neighbouring column
-    double lift = 0;
     double surface = 0;
   };
 
   // The surface's y, at that part of a step from here.
-  double surface_towards(const Side& side, double part) const {
+  double surface_towards(InPlane step, double part) const {
     return grid_.y_faces.front() +
-           relief_of(settings_).height_at(grid_, x_ + part * side.step[0],
-                                          z_ + part * side.step[1]) +
-           std::lerp(lift_, side.lift, part);
+           relief_of(settings_).height_at(grid_, x_ + part * step[0], z_ + part * step[1]);
   }
 
   bool is_open() const { return rate(0) != kRateInSolid; }
@@ -140,9 +108,9 @@ class Column {
     return {at(k_, i_ - 1), at(k_, i_ + 1), at(k_ - 1, i_), at(k_ + 1, i_)};
   }
 
-  double part_to_surface(const Side& side, double y) const {
+  double part_to_surface(InPlane step, double y) const {
     return root_between(
-        0, 1, [&](double part) { return surface_towards(side, part) >= y ? 1 : -1; }, kHalvings);
+        0, 1, [&](double part) { return surface_towards(step, part) >= y ? 1 : -1; }, kHalvings);
   }
 
   const Case& settings_;
@@ -151,7 +119,6 @@ class Column {
   Index k_, i_;
   bool on_faces_;
   double x_, z_;
-  double lift_;
   double surface_;
   std::array<Side, 4> sides_{
       {{{-grid_.dx(), 0}}, {{grid_.dx(), 0}}, {{0, -grid_.dz()}}, {{0, grid_.dz()}}}};
@@ -169,7 +136,6 @@ Ground::Component component_of(const Case& settings, int component, Index planes
             columns = columns_of(relief_of(settings), grid);
   std::vector<float> rates(planes * columns.size()), shares(rates.size());
   std::vector<double> points(grid.ny()), volume(grid.ny());  // that are solid
-  std::vector<double> lifted(planes);
   Index place = 0;
   for (Index k = columns.z.begin; k < columns.z.end; ++k)
     for (Index i = columns.x.begin; i < columns.x.end; ++i, ++place) {
@@ -184,21 +150,9 @@ Ground::Component component_of(const Case& settings, int component, Index planes
         rates[j * columns.size() + place] = static_cast<float>(rate);
         volume[j] += shares[j * columns.size() + place] = static_cast<float>(share);
         if (is_solid) ++points[j];
-        lifted[j] += column.share_of_lift(j);
         is_lowest = is_solid;
       }
     }
-  // The fluid under a lift counts with the open points of its plane, or of the next that has any.
-  double owed = 0;
-  for (Index j = 0; j < planes; ++j) {
-    owed += grid.dy(j) * lifted[j];
-    const double open = static_cast<double>(columns.size()) - points[j];
-    if (open == 0) continue;
-    const double share = std::exchange(owed, 0) / grid.dy(j);
-    volume[j] -= share;
-    for (Index n = j * columns.size(); n < (j + 1) * columns.size(); ++n)
-      if (rates[n] != kRateInSolid) shares[n] -= static_cast<float>(share / open);
-  }
   const Box whole{{0, grid.ny()}, period.z, period.x}, held{{0, planes}, columns.z, columns.x};
   Ground::Component found{MapLines(whole, held, rates), MapLines(whole, held, shares)};
   for (Index j = 0; j < grid.ny(); ++j) {

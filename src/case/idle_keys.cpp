@@ -7,6 +7,7 @@
 #include "case/expected_dt.hpp"
 #include "case/scales.hpp"
 #include "case/terms/turbines.hpp"
+#include "case/thin_fences.hpp"
 #include "case/timetables.hpp"
 
 namespace millrace::inline cases {
@@ -70,6 +71,7 @@ std::vector<std::string> late_table_warnings(const Case& settings) {
 }
 
 void require_no_idle_keys(const Case& settings) {
+  require_no_thin_fence(settings);
   require_tables_in_job_time(settings);
   if (settings.own.of<terms::Turbines::Settings>().overrun_box)
     fail<BadInput>(

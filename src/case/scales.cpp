@@ -137,15 +137,6 @@ bool has_stress_without_sign(const Case& settings) {
          (!settings.walls.open && bottom != top);
 }
 
-double free_rise(const Case& settings, const ScalarSettings& scalar) {
-  if (scalar.values[0] || scalar.values[1]) return 0;
-  const double source = std::abs(scalar.source) + terms::mapped_sources(settings, scalar).mean_size;
-  double steady_flux = 0;
-  for (const Polyline& flux : scalar.fluxes)
-    steady_flux += flux.varies() ? 0 : std::abs(flux.at(0));
-  return std::max(source - steady_flux / height_of(settings.grid), 0.0);
-}
-
 bool has_cross_flow(const Case& settings) { return !terms::traits_of(settings).no_cross_flow; }
 
 double rotation_rate(const Case& settings) {

@@ -26,8 +26,6 @@ bool has_skewed_stress(const Case& settings);
 // Whether its part along x would not stand for it: the walls slide past each other, or the frame
 // turns about y.
 bool has_stress_without_sign(const Case& settings);
-// How fast sources may raise a scalar as a whole, with nothing to stop them.
-double free_rise(const Case& settings, const ScalarSettings& scalar);
 
 // Whether the mean flow has a part along z.
 bool has_cross_flow(const Case& settings);

@@ -225,7 +225,8 @@ void Integrator<Real>::guard_scalars(double dt) {
 template <class Real>
 void Integrator<Real>::complete_peaks(double time) {
   peaks_.shear = steepest_shear(settings.grid, now_.means);
-  peaks_.settling = settling_rate(settings, now_.means, stepper_.predicted(), step_size_.longest());
+  peaks_.settling =
+      settling_rate(settings, now_.means, stepper_.predicted(), {time, step_size_.longest()});
   peaks_.wall_change = wall_change_rate(settings, time);
   peaks_.seepage = history_.seepage;
   peaks_.jolts = rate_for_jolts(settings, time, history_.friction_velocity(settings));

@@ -4,6 +4,7 @@
 
 #include "base/dispatch.hpp"
 #include "case/scales.hpp"
+#include "case/terms/forces.hpp"
 #include "messages/reduction.hpp"
 #include "physics/starts.hpp"
 
@@ -109,14 +110,17 @@ MILLRACE_IN_BOTH_PRECISIONS(subtract);
 
 bool has_faint_field(const Case& settings, const Block& block, const SplitFields<double>& fields) {
   constexpr double kFaint = 1e-4;
+  bool is_stirred = false;
   for (Index n = 0; n < fields.means.fields(); ++n) {
     const auto [least, greatest] = extremes_of(block, fields.fluctuations[n]);
     const double usual = n < kComponents
                              ? usual_speed(settings)
                              : scalar_spread(settings, settings.scalars[n - kComponents]);
     if (least < greatest && greatest - least < kFaint * usual) return true;
+    is_stirred |= n < kComponents && least < greatest;
   }
-  return false;
+  // A map then makes the first fluctuations, however faint it is.
+  return !is_stirred && terms::Forces::acts(settings);
 }
 
 }  // namespace millrace::inline stepping

@@ -33,7 +33,7 @@ void subtract(const Block& block, const ConstView& whole, const MeanProfile& pro
 // The least and the greatest value on any rank.
 std::array<double, 2> extremes_of(const Block& block, const ConstView& whole);
 
-// Whether any has fluctuations, but only such as rounding to its usual size would spoil.
+// Whether any has, or may first be given, only fluctuations that its usual rounding would spoil.
 bool has_faint_field(const Case& settings, const Block& block, const SplitFields<double>& fields);
 
 }  // namespace millrace::inline stepping

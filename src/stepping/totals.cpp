@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "case/scales.hpp"
+#include "stepping/profile_rates.hpp"
 
 namespace millrace::inline stepping {
 namespace {
@@ -142,7 +143,7 @@ const SweepTotals& Totals::finish(const SweepTables& tables) {
   if (sweep.measures) finish_measures(tables);
   if (sweep.delivers) finish_planes(tables);
   if (!sweep.stages.empty() && sweep.stages.back().has_older()) {
-    totals_.peaks.scalar_error = worst_scalar_error(sweep.stages.back().dt);
+    totals_.peaks.scalar_error = worst_scalar_error(sweep.time, sweep.stages.back().dt);
     // The loss and the gain have opposite signs, so the larger bounds what is left of the two.
     totals_.peaks.false_energy =
         static_cast<double>(tables.bend_stride) *
@@ -280,7 +281,7 @@ void Totals::finish_planes(const SweepTables& tables) {
 // over a plane makes no gradients, and does not count. In a stable fluid, the stages' guess of the
 // pressure also feeds the waves, by up to (N dt)^2 (omega dt)^2 of their variance. Both are set
 // against what diffusion takes in x and z, and the error of a faint bend is always allowed.
-double Totals::worst_scalar_error(double dt) const {
+double Totals::worst_scalar_error(double time, double dt) const {
   const Grid& grid = block_.grid;
   const double share = 1 / static_cast<double>(grid.nx * grid.nz);
   const bool mixed = settings_.solver.precision == Precision::mixed;
@@ -296,7 +297,7 @@ double Totals::worst_scalar_error(double dt) const {
       const double stirred = dt * stirring * planes[face].rise;
       return stirred * stirred;
     };
-    const double of_rise = kFaintOfRise * dt * free_rise(settings_, scalar);
+    const double of_rise = kFaintOfRise * dt * free_rise(settings_, scalar, {time, dt});
     double faint = std::max(mixed ? kFaintInFloat : 0, of_rise * of_rise);
     for (Index j = 0; j < grid.ny(); ++j) {
       const ScalarPlane& plane = planes[j];

@@ -1,9 +1,13 @@
 // Solid ground, and forces from maps.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <random>
 
 #include "base/json.hpp"
 #include "case/case_file.hpp"
 #include "case/ground.hpp"
+#include "case/idle_keys.hpp"
 #include "case/map_keys.hpp"
 #include "stepping/harness.hpp"
 
@@ -180,23 +184,61 @@ TEST_P(EachMethod, NoMoreSeepsThroughAtASuddenChangeOfTheDrive) {
   }
 }
 
-TEST(Ground, AFenceOfOneCellStopsTheFlowUpToItsCrestAndKeepsItsVolume) {
-  for (const int c : {kU, kW})
+// The most in any step until `end`, over the friction velocity of the settled flow.
+double worst_seepage(const Case& settings, Outcome now, double end) {
+  double fastest = 0;
+  while (now.rows.back().time < end) {
+    fastest = std::max(fastest, fastest_in_ground(settings, now));
+    now = simulate(settings, {.scheme = Scheme::rk3_one_solve, .saved = &now});
+  }
+  return fastest / std::sqrt(std::abs(now.rows.back().wall_stress));
+}
+
+TEST(Ground, KnownIssueNoMoreSeepsThroughAtAJumpOfTheFlowRate) {
+  const Case settings = open_channel_over(
+      lone_wall(), "viscosity = 0.005, bulk_velocity = [[0.5, 1], [0.5001, 1.5]]");
+  const double seepage =
+      worst_seepage(settings, simulate_until(settings, Scheme::rk3_one_solve, 0.49), 0.6);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seepage, 0.01), "seepage");
+}
+
+TEST(Ground, KnownIssueNoMoreSeepsThroughInTheFirstSteps) {
+  const Case settings = open_channel_over(lone_wall(), "viscosity = 0.002, bulk_velocity = 1");
+  const double seepage = worst_seepage(settings, simulate(settings, {Scheme::rk3_one_solve}), 0.5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seepage, 0.01), "seepage");
+}
+
+TEST(Ground, AFenceOfOneCellIsRefusedOnlyInANewJob) {
+  for (const InPlane normal : {InPlane{1, 0}, {0, 1}, {1, 1}})
     for (const double base : {0.0, 0.125}) {
-      const auto fence = [&](double k, double i) {
-        return base + ((c == kU ? i : k) == 5 ? 0.25 : 0);
+      const auto fenced = [&](double cells) {
+        const auto height = [&](double k, double i) {
+          return base + (std::fmod(normal[0] * i + normal[1] * k, 12) < cells ? 0.25 : 0);
+        };
+        return open_channel_over(map_of(12, 24, height), "re_bulk = 200");
       };
-      const Case settings = open_channel_over(map_of(12, 24, fence), "re_bulk = 200");
-      const auto ground = ground_of(settings);
-      const Ground::Component& seen = ground->components.at(c);
-      double fluid = 0;
-      for (Index j = 0; j < settings.grid.ny(); ++j) {
-        EXPECT_EQ(*seen.rates.from(j, 5, 5) == kRateInSolid, settings.grid.y(j) + 1 < base + 0.25)
-            << j;
-        fluid += seen.volume_share[j] * settings.grid.dy(j);
-      }
-      EXPECT_NEAR(fluid, 1 - relief_of(settings).mean_height, 1e-7);
+      const Case thin = fenced(1);
+      EXPECT_THAT([&] { require_no_idle_keys(thin); },
+                  testing::ThrowsMessage<BadInput>(HasSubstr("one cell thick")));
+      EXPECT_NO_THROW(simulate(thin, {}));
+      EXPECT_NO_THROW(require_no_idle_keys(fenced(2)));
     }
+}
+
+TEST(Ground, RandomRoughnessIsAcceptedAndStaysBilinear) {
+  for (unsigned seed = 0; seed < 50; ++seed) {
+    std::mt19937 random(seed);
+    const CellMap map = map_of(
+        12, 24, [&](double, double) { return 0.3 * std::generate_canonical<double, 32>(random); });
+    const Case settings = open_channel_over(map, "re_bulk = 200");
+    EXPECT_NO_THROW(require_no_idle_keys(settings));
+    const auto ground = ground_of(settings);
+    for (Index j = 0; j < ground->planes; ++j)
+      for (Index i = 0; i < 24; ++i) {
+        if (*ground->components[kU].rates.from(j, 0, i) != kRateInSolid) continue;
+        ASSERT_LT(settings.grid.y(j) + 1, (map.at(0, 0, i - 1) + map.at(0, 0, i)) / 2 + 0.01);
+      }
+  }
 }
 
 TEST_P(EachMethod, AStartFromASteadyFlowHasItsDragAtOnce) {

@@ -1,4 +1,5 @@
 // Every table in time delivers its integral, whatever the step.
+#include <numbers>
 #include <random>
 
 #include "case/drives.hpp"
@@ -135,6 +136,80 @@ TEST_P(EachMethod, AScalarThatRisesAsAWholeDoesNotSetTheStep) {
   const double expected = time_of(plain);
   EXPECT_NEAR(time_of(heated) / expected, 1, 1e-9);
   EXPECT_NEAR(time_of(mapped) / expected, 1, 1e-9);
+  mapped.own.edit<terms::Forces::Settings>().all[0].factor = Polyline::through({{0, 1}, {0.3, 0}});
+  Case unfed = mapped;
+  unfed.own.edit<terms::Forces::Settings>().all[0].maps.at("source") = everywhere(0);
+  EXPECT_NEAR(time_of(mapped) / time_of(unfed), 1, 1e-9);
+}
+
+TEST(Mixed, LayoutsAgreeOnAScalarWhoseWallsRiseWithItsSource) {
+  const Case settings = case_of("size = [3, 2, 1.5]\ncells = [32, 48, 32]\nstretch = 1.7", R"(
+    [flow]
+    re_bulk = 2800
+    [[scalars]]
+    name = "heat"
+    prandtl = 0.71
+    source = 1
+    initial = 0
+    bottom_value = [[0, 0], [100, 100]]
+    top_value = [[0, 0], [100, 100]])");
+  EXPECT_LT(distance(simulate(settings, {kMixed, 100}).arrays,
+                     simulate(settings, {kMixed, 100, 2}).arrays),
+            1e-5);
+}
+
+// Three waves along 32 cells, about `mean`.
+CellMap stripes(double mean) {
+  std::vector<float> values(32);
+  for (int i = 0; float& value : values)
+    value = static_cast<float>(mean + std::sin(i++ * std::numbers::pi * 3 / 16));
+  return {{{0, 1}, {0, 1}, {0, 32}}, values};
+}
+
+TEST(OneSolve, AScalarStillLimitsTheStepAfterAPuff) {
+  for (const double mean : {1, 2}) {
+    Case settings = case_of("size = [3, 2, 1.5]\ncells = [32, 32, 4]", R"(
+      [flow]
+      re_bulk = 2000
+      [initial]
+      kind = "laminar"
+      [[scalars]]
+      name = "dye"
+      prandtl = 7
+      initial = 0)");
+    settings.flow.frame_velocity = 0;
+    settings.own.edit<terms::Forces::Settings>().all = {
+        {{{"source", stripes(mean)}}, Polyline::through({{0, 200}, {0.01, 0}}), "dye"}};
+    const auto spread = [&] {
+      const Outcome end = simulate_until(settings, Scheme::rk3_one_solve, 30);
+      double squares = 0;
+      for (const double dye : end.arrays.values().at("dye")) squares += (dye - mean) * (dye - mean);
+      return std::sqrt(squares);
+    };
+    const double by_default = spread();
+    settings.time.cfl = 0.3;
+    EXPECT_NEAR(by_default / spread(), 1, 0.03) << mean;
+  }
+}
+
+TEST_P(EachScheme, LayoutsAgreeOnConvectionThatAFaintMapSeeds) {
+  Case settings = case_of("size = [4, 2, 2]\ncells = [32, 16, 8]", R"(
+    [flow]
+    viscosity = 5e-4
+    [initial]
+    kind = "rest"
+    [[scalars]]
+    name = "t"
+    bottom_value = 301
+    top_value = 300
+    buoyancy = 1)");
+  for (const auto& [name, scalar] : {std::pair{"force_y", ""}, {"source", "t"}}) {
+    settings.own.edit<terms::Forces::Settings>().all = {{{{name, stripes(0)}}, 1e-10, scalar}};
+    const Outcome cut = simulate(settings, {GetParam(), 100, 2});
+    const double speed = std::sqrt(cut.rows.back().turbulent_energy);
+    EXPECT_LT(distance(simulate(settings, {GetParam(), 100}).arrays, cut.arrays), 1e-10 * speed)
+        << name;
+  }
 }
 
 }  // namespace
