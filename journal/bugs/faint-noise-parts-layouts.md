@@ -10,7 +10,7 @@ A tiny one kept only a few digits at each cut.
 **Fix.** If any field starts with fluctuations under 1e-4 of its usual size, the job's ghosts are rounded by their own size. Four such flows that
 parted by 1.1e-10 to 2.6e-9 now agree within 2e-15. Doing so always would change every job's bits in double.
 
-Not covered: a disturbance that first decays to the round-off, or that arises only later. Neither was tried.
+[A faint force](layouts-part-over-a-faint-force.md) was covered later. Noise that first decays was tried then, and held.
 
 **Test.** `LayoutsAgreeOnConvectionThatGrowsFromFaintNoise`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The stages leave such a scalar departures of about 1e-7 of its mean. The limits on a scalar's error and on settling took them for real.
 
-**Fix.** Departures under a hundredth of a step's `free_rise` are excused. That is the source, mapped ones included, less what steady fluxes can take out, and is 0 if a wall holds the scalar.
-It comes from the case, since the departures outlast a source that is switched off. The three cases now agree within 1.7e-6, 1.3e-6 and 8e-15.
+**Fix.** Departures under a hundredth of a step's `free_rise` are excused. That is the source, mapped ones included, less what steady fluxes can take out.
+It was later mended for [puffs](puff-switches-off-the-scalars-step-limit.md) and for [walls that rise too](layouts-part-over-a-source-between-rising-walls.md). The three cases now agree within 1.7e-6, 1.3e-6 and 8e-15.
 
 Keeping the scalar exactly uniform was not built. It would not reach a source from a map, and would change the bits of every case with a source.
 

@@ -6,11 +6,11 @@
 
 **Cause.** A map's crest stands at a cell's centre, and the points of u on either side saw the bilinear surface half way down.
 
-**Fix.** `lift_at` raises the surface at both points, until the higher is level with the crest. That is continuous in the map, and of second order on a smooth one.
-The fluid that it covers counts with the open points of its plane, so the volume stays true. Below the crest, u is now 0.5% of the friction velocity.
+**Fix.** `require_no_thin_fence` refuses a new job whose map has eight sharp crests of one cell in a row, straight or oblique. Random roughness has such crests, but they do not line up.
 
-A refusal would also have met every random roughness. Moving the whole fence onto one face would keep its volume, but leaves a diagonal fence open.
+The first fix raised the surface beside every peak. It was undone, since it [changed the ground under stored jobs](upgrade-changes-the-ground-under-a-saved-job.md)
+and [raised the drag of roughness](lifted-peaks-raise-the-drag-of-random-ground.md). Moving the whole fence onto one face would leave a diagonal fence open.
 
-**Test.** `Ground.AFenceOfOneCellStopsTheFlowUpToItsCrestAndKeepsItsVolume`.
+**Test.** `Ground.AFenceOfOneCellIsRefusedOnlyInANewJob`.
 
-**Cost.** Other bits over any map with a peak of one cell.
+**Left.** A stored job keeps its leaking fence. A fence under eight cells long, or no taller than a cell, passes for roughness.
