@@ -225,6 +225,16 @@ TEST(Ground, AFenceOfOneCellIsRefusedOnlyInANewJob) {
     }
 }
 
+TEST(Ground, KnownIssueAShortFenceOfOneCellStopsTheFlowUpToItsCrest) {
+  const auto fence = [](double k, double i) { return k < 7 && i == 5 ? 0.25 : 0; };
+  const Case settings = open_channel_over(map_of(12, 24, fence), "re_bulk = 200");
+  require_no_idle_keys(settings);
+  Index top = 0;
+  while (settings.grid.y(top + 1) + 1 < 0.25) ++top;
+  const double rate = *ground_of(settings)->components[kU].rates.from(top, 3, 5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rate, kRateInSolid), "rate");
+}
+
 TEST(Ground, RandomRoughnessIsAcceptedAndStaysBilinear) {
   for (unsigned seed = 0; seed < 50; ++seed) {
     std::mt19937 random(seed);

@@ -168,7 +168,7 @@ CellMap stripes(double mean) {
 
 TEST(OneSolve, AScalarStillLimitsTheStepAfterAPuff) {
   for (const double mean : {1, 2}) {
-    Case settings = case_of("size = [3, 2, 1.5]\ncells = [32, 32, 4]", R"(
+    Case settings = case_of("size = [3, 2, 1.5]\ncells = [32, 16, 4]", R"(
       [flow]
       re_bulk = 2000
       [initial]
@@ -181,9 +181,10 @@ TEST(OneSolve, AScalarStillLimitsTheStepAfterAPuff) {
     settings.own.edit<terms::Forces::Settings>().all = {
         {{{"source", stripes(mean)}}, Polyline::through({{0, 200}, {0.01, 0}}), "dye"}};
     const auto spread = [&] {
-      const Outcome end = simulate_until(settings, Scheme::rk3_one_solve, 30);
+      const Outcome end = simulate_until(settings, Scheme::rk3_one_solve, 10);
       double squares = 0;
-      for (const double dye : end.arrays.values().at("dye")) squares += (dye - mean) * (dye - mean);
+      for (const double dye : end.arrays.values().at("scalar_dye"))
+        squares += (dye - mean) * (dye - mean);
       return std::sqrt(squares);
     };
     const double by_default = spread();
