@@ -50,7 +50,10 @@ WriterWatch::~WriterWatch() { ::close(events_); }
 // Another writer either has the file open still, or has closed it before the events are read.
 bool WriterWatch::was_alone(const std::function<void()>& close) const {
   close();
-  if (watch_ < 0 || !has_no_writer(path_)) return false;
+  return has_no_writer(path_) && take_closings() == 1;
+}
+
+Index WriterWatch::take_closings() const {
   Index closings = 0;
   std::array<char, 4096> events{};
   for (Index size = 0; (size = ::read(events_, events.data(), events.size())) > 0;) {
@@ -60,7 +63,7 @@ bool WriterWatch::was_alone(const std::function<void()>& close) const {
       if (event.wd == watch_ || (event.mask & IN_Q_OVERFLOW) != 0) ++closings;
     }
   }
-  return closings == 1;
+  return closings;
 }
 
 }  // namespace millrace::inline files

@@ -19,11 +19,16 @@ class WriterWatch {
   WriterWatch& operator=(const WriterWatch&) = delete;
   ~WriterWatch();
 
+  // False if the user has no inotify watch or instance left.
+  bool can_see() const { return watch_ >= 0; }
+  void begin_again() const { take_closings(); }
   // Whether it is certain that no other has had it open for writing since the watch began.
   // `close` must close this program's own descriptor.
   bool was_alone(const std::function<void()>& close) const;
 
  private:
+  Index take_closings() const;
+
   Path path_;
   int events_;
   int watch_ = -1;

@@ -14,9 +14,11 @@ import pytest
 import xarray as xr
 
 from cluster import BINARY, ROOT, millrace
+from test_results_in_s3 import extend
 
 PLANE = "planes/x_1.h5"
 FIRST, LAST = 173, 180  # steps; the first fill 17 MB
+MANY_PROBES = [[n / 200, 0.0, 0.3] for n in range(1000)]  # 70 steps fill 2 MB
 
 
 def arrays(path):
@@ -227,6 +229,13 @@ def test_a_plane_that_other_machines_may_write_to_is_replaced(archive, library):
     assert archive.is_whole() and archive.was_copied()
 
 
+def test_a_plane_that_cannot_be_watched_is_replaced_and_no_copy_is_kept(archive, library):
+    done = archive.go_on(
+        env={**os.environ, "LD_PRELOAD": library("poor_watches"), "NO_WATCHES": "1"})
+    assert archive.is_whole() and archive.was_copied()
+    assert not done.stderr and not (archive.path.parents[1] / "earlier").exists()
+
+
 def test_a_variable_that_was_cut_short_is_not_filled_with_zeros(archive):
     with h5py.File(archive.path, "r+") as file:
         file["v"].resize(FIRST - 3, axis=0)
@@ -252,9 +261,29 @@ def test_a_frozen_archive_that_has_lost_its_lock_harms_nothing(archive, frozen):
     assert archive.is_whole() and archive.was_copied()
 
 
+def test_the_probes_table_grows_in_place(case, tmp_path):
+    path, inodes = case(output={"probes": [[1.0, 0.0, 0.3]]}), set()
+    for steps in 4, 8:
+        millrace("run", path, "--out", tmp_path / "out", "--set", f"time.steps={steps}")
+        inodes.add((tmp_path / "out" / "probes.csv").stat().st_ino)
+    assert len(inodes) == 1
+
+
 def test_the_probes_files_grow_in_place(case, tmp_path):
-    path, inodes = case(output={"probes": [[n / 200, 0.0, 0.3] for n in range(1000)]}), set()
+    path, inodes = case(output={"probes": MANY_PROBES}), set()
     for steps in 70, 72:
         millrace("run", path, "--out", tmp_path / "out", "--set", f"time.steps={steps}")
         inodes |= {file.stat().st_ino for file in tmp_path.glob("out/probes.*")}
     assert len(inodes) == 2
+
+
+def test_a_disturbed_growth_gives_the_table_each_row_once(start_cluster, case, library, tmp_path):
+    cluster, out = start_cluster(workers=1), tmp_path / "out"
+    cluster.wait_for(cluster.submit(case(time={"steps": 70}, output={"probes": MANY_PROBES})))
+    cluster.export(1, out)
+    extend(cluster, 72)
+    done = cluster.command("export", 1, "--out", out,
+                           env={**os.environ, "LD_PRELOAD": library("poor_watches")})
+    assert "opened it for writing" in done.stderr
+    steps = np.loadtxt(out / "probes.csv", delimiter=",", skiprows=1, usecols=0)
+    assert list(steps[::len(MANY_PROBES)]) == list(range(1, 73))

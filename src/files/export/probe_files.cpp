@@ -103,7 +103,8 @@ std::string rows_of(std::span<const Instant> instants, const ConstView& values) 
 }
 
 // The table, ready for the records that the HDF5 file lacks. It grows where it lies if it begins
-// and ends as it should, and is otherwise written anew.
+// and ends as it should, and is otherwise written anew. Its end is checked as far back as the HDF5
+// file was compared with the cluster.
 class ProbeTable {
  public:
   ProbeTable(const Case& settings, const ProbeSeries& series, ProbeReader& reader,
@@ -111,12 +112,9 @@ class ProbeTable {
       : path_(Path(series.path).replace_extension(".csv")), lock_(lock) {
     const std::string heading =
         fmt::format("step,time,probe,{}\n", fmt::join(names_in(settings), ","));
-    std::string ending;
-    if (!series.kept.empty() && !series.has_departed)
-      reader.read_kept(std::ssize(series.kept) - 1, [&](auto last, const auto& values) {
-        ending = '\n' + rows_of(last, values);
-      });
-    if (!ending.empty() && begins_and_ends_with(heading, ending)) {
+    if (!series.kept.empty() && !series.has_departed &&
+        begins_and_ends_with(heading, reader,
+                             series.first_compared.value_or(std::ssize(series.kept) - 1))) {
       if (!series.has_changed()) return;
       lock.require_held();
       growing_ = GrowingFile::try_open(path_, static_cast<Index>(fs::file_size(path_)));
@@ -146,7 +144,7 @@ class ProbeTable {
   }
 
  private:
-  bool begins_and_ends_with(const std::string& heading, const std::string& ending) const {
+  bool begins_and_ends_with(const std::string& heading, ProbeReader& reader, Index first) const {
     if (!fs::exists(path_)) return false;
     const File file(path_, O_RDONLY);
     const auto has = [&](Index offset, const std::string& text) {
@@ -154,8 +152,17 @@ class ProbeTable {
       file.read_at(offset, found);
       return text_of(found) == text;
     };
-    const Index last = file.size() - std::ssize(ending);
-    return last + 1 >= std::ssize(heading) && has(0, heading) && has(last, ending);
+    Index offset = file.size();
+    reader.read_kept(
+        first, [&](auto some, const auto& values) { offset -= std::ssize(rows_of(some, values)); });
+    if (offset < std::ssize(heading) || !has(0, heading) || !has(offset - 1, "\n")) return false;
+    bool has_all = true;
+    reader.read_kept(first, [&](auto some, const auto& values) {
+      const std::string rows = rows_of(some, values);
+      has_all = has_all && has(offset, rows);
+      offset += std::ssize(rows);
+    });
+    return has_all;
   }
 
   void append(const std::string& text) {
@@ -220,14 +227,16 @@ void update_probes(JobResults& job, const ProbeSeries& series, const FolderLock&
   contents.lay_out = [&](const hdf5::Writer& file) {
     return std::vector(contents.variables.size(), add_probe_axis(series.what, file));
   };
+  bool is_table_whole = false;
   contents.write_new_records = [&](const std::vector<hdf5::Dataset>& datasets) {
     Range records{0, std::ssize(series.kept)};
     reader.read_new([&](std::span<const Instant> instants, const ConstView& values) {
       records = {records.end, records.end + std::ssize(instants)};
       for (Index variable = 0; const hdf5::Dataset& dataset : datasets)
         dataset.write({records, values.box.x}, values.line(variable++, values.box.z.begin));
-      table.add(instants, values);
+      if (!is_table_whole) table.add(instants, values);
     });
+    is_table_whole = true;
   };
   try {
     update_file(job, series, contents, lock);

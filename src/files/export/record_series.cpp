@@ -107,7 +107,11 @@ void Series::add(Stretch stretch, const std::function<std::span<const Instant>()
 }
 
 void Series::compare(JobResults& job, const Comparison& is_same) {
-  has_departed = has_departed || (!kept.empty() && !agrees(job, *this, is_same));
+  const auto noting = [&](ArraySource& arrays, const Stretch& stretch, Range records, Index first) {
+    first_compared = std::min(first_compared.value_or(first), first);
+    return is_same(arrays, stretch, records, first);
+  };
+  has_departed = has_departed || (!kept.empty() && !agrees(job, *this, noting));
   // Which of its records come before the cluster's could not be told.
   const auto is_disordered = [](const Instant& at, const Instant& next) {
     return !(next.step >= at.step && next.time > at.time);

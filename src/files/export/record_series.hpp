@@ -48,6 +48,7 @@ struct Series {
   std::vector<Stretch> covered;  // that do not, and whose instants have not been read
   bool has_departed = false;     // the file has records that the job has since given up
   Scrutiny scrutiny = Scrutiny::history;
+  std::optional<Index> first_compared;  // the first of `kept` whose values were
 
   // Reads the file's instants. False for one of version 0.1.0, all of whose records are still on
   // the cluster.

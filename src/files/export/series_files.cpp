@@ -50,12 +50,15 @@ void append_records(const JobResults& job, const Series& series, const SeriesCon
 enum class Growth {
   done,
   not_begun,
+  damaged,    // not begun, since the file's coordinates are wrong
   disturbed,  // a program that takes no locks may undo it, or have had its own changes undone
 };
 
 Growth grow(const JobResults& job, const Series& series, const SeriesContents& contents,
             const FolderLock& lock) {
   if (!can_grow(job, series, contents)) return Growth::not_begun;
+  const WriterWatch watch(series.path);
+  if (!watch.can_see()) return Growth::not_begun;
   lock.require_held();
   const std::shared_ptr<GrowingFile> file =
       GrowingFile::try_open(series.path, series.earlier->size());
@@ -68,7 +71,7 @@ Growth grow(const JobResults& job, const Series& series, const SeriesContents& c
     append_records(job, series, contents, appender.emplace(series.path, file));
     lock.require_held();
     // A writer that has come and gone before this is seen by the commit.
-    const WriterWatch watch(series.path);
+    watch.begin_again();
     file->commit();
     return watch.was_alone([&] { file->close(); }) ? Growth::done : Growth::disturbed;
   } catch (...) {
@@ -113,18 +116,22 @@ void copy_kept_records(const Series& series, const SeriesContents& contents,
   }
 }
 
+// Null if the new file has all that the old one had.
+const char* reason_to_keep(const Series& series, Growth growth) {
+  // The records that the job has given up may have no other copy.
+  if (series.has_departed) return "its records differ from the cluster's";
+  if (growth == Growth::damaged) return "its coordinates differ from the cluster's";
+  return growth == Growth::disturbed ? "another program opened it for writing as it grew" : nullptr;
+}
+
 void commit(hdf5::Writer& file, const Series& series, const FolderLock& lock, Growth growth) {
   lock.require_held();
   file.commit([&](const Path& old, const Path& successor) {
     if (growth != Growth::disturbed) series.require_unchanged();
-    if (growth != Growth::disturbed && !series.has_departed)
-      return Additions{lock.results()}(old, successor);
-    // The records that the job has given up may have no other copy.
+    const char* const reason = reason_to_keep(series, growth);
+    if (reason == nullptr) return Additions{lock.results()}(old, successor);
     fmt::print(stderr, "Warning: {} is written anew, since {}. The old file is now {}\n",
-               old.string(),
-               series.has_departed ? "its records differ from the cluster's"
-                                   : "another program opened it for writing as it grew",
-               keep_in_earlier(old, lock.results()).string());
+               old.string(), reason, keep_in_earlier(old, lock.results()).string());
   });
 }
 
@@ -161,7 +168,7 @@ void update_file(const JobResults& job, const Series& series, const SeriesConten
   const bool is_damaged = series.scrutiny == Scrutiny::values && series.earlier &&
                           !has_sound_axes(series, contents, lock);
   if (!is_damaged && !series.has_changed()) return;
-  const Growth growth = is_damaged ? Growth::not_begun : grow(job, series, contents, lock);
+  const Growth growth = is_damaged ? Growth::damaged : grow(job, series, contents, lock);
   if (growth != Growth::done) write_anew(job, series, contents, lock, growth);
 }
 

@@ -21,7 +21,8 @@ struct SeriesContents {
   Index least_bytes_to_grow = 16 << 20;
   // Sets a new file's attributes. Returns each variable's axes after `time`.
   std::function<std::vector<std::vector<hdf5::Dataset>>(const hdf5::Writer&)> lay_out;
-  // Writes the records that the file lacks. There is a dataset for each variable.
+  // Writes the records that the file lacks. There is a dataset for each variable. It is called
+  // again, for a new file, if the old one's growth was disturbed.
   std::function<void(const std::vector<hdf5::Dataset>&)> write_new_records;
 };
 
