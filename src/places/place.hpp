@@ -37,6 +37,8 @@ struct PlaceOptions {
   std::function<void(Index bytes)> pace = [](Index) {};
   // If set, it is asked before each request to S3, so that a long write outlasts its first keys.
   std::function<S3Settings()> renewed;
+  // Called before each try of a request that makes, replaces or removes a file in S3. It may throw.
+  std::function<void()> before_change = [] {};
 };
 
 // A name is relative to the place, and may have slashes. Every method throws once the place has

@@ -89,6 +89,13 @@ int tries_for(const S3Response& response) {
   return is_refusal && !may_pass ? 1 : kMostTries;
 }
 
+// Of an upload in parts, only the request that completes it does.
+bool changes_a_file(const S3Request& request) {
+  const std::string_view method = request.method;
+  return method == "POST" ? request.query.contains("uploadId")
+                          : method != "GET" && request.query.empty();
+}
+
 // One try of a request.
 class Exchange {
  public:
@@ -225,6 +232,7 @@ S3Response S3Bucket::send(const S3Request& request) const {
   Handle handle = connections_->take();
   S3Response response;
   for (int tries = 1;; ++tries) {
+    if (changes_a_file(request)) options_.before_change();
     Exchange exchange(handle.get(), options_);
     const S3Settings latest = options_.renewed ? options_.renewed() : settings_;
     response =

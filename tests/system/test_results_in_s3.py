@@ -4,6 +4,7 @@ import json
 import shutil
 import threading
 
+import h5py
 import numpy as np
 import pytest
 import xarray as xr
@@ -251,6 +252,45 @@ def test_an_export_sets_aside_what_an_interrupted_one_left(server, cluster, tmp_
     assert {name for name in names if not name.startswith("earlier/")} == {
         str(name) for name in visible_files(cluster.export(1, tmp_path / "out", "--no-fields"))}
     assert "earlier/final.h5" in names
+
+
+def test_an_export_that_is_run_again_moves_only_its_own_files(server, cluster):
+    words = "export", 1, "--out", "s3://bucket/study"
+    spoil(server, b"/summary.json")
+    cluster.command(*words, env=server.environment(), status=1)
+    server.mend()
+    own = set(server.names_in("bucket/study"))
+    cluster.command("archive", *words[1:], "--keep", env=server.environment())
+    cluster.command("export", 1, "--out", "s3://bucket/study/second", env=server.environment())
+    server.send("PUT", "bucket/study/notes.csv", b"mine")
+    others = set(server.names_in("bucket/study")) - own
+    cluster.command(*words, "--no-fields", env=server.environment())
+    assert others <= set(server.names_in("bucket/study"))
+
+
+def test_an_export_that_has_lost_its_turn_completes_no_upload(server, cluster, case):
+    grid = {"size": [6.283, 2.0, 3.142], "cells": [72, 64, 64]}  # for two parts
+    cluster.wait_for(cluster.submit(case(grid=grid, time={"steps": 1})))
+    has_come, may_pass = hold_up(server, b"/final.h5?partNumber=2")
+    with background("export", 2, "--out", "s3://bucket/lost", "--cluster", cluster.folder,
+                    env=server.environment()) as export:
+        wait_until(has_come.is_set)
+        server.send("PUT", "bucket/lost/.turns/1-of-1.2", b"its successor")
+        may_pass.set()
+        assert export.wait(120) == 1
+    assert "final.h5" not in server.names_in("bucket/lost")
+
+
+def test_a_part_fits_those_that_0_4_0_sent(server, cluster, tmp_path):
+    mark = {"format": 1, "job": "1", "submitted": cluster.status(1)["submitted"]}
+    server.send("PUT", "bucket/old/.millrace-job-in-2-parts", json.dumps(mark).encode())
+    for part in "1/2", "2/2":
+        cluster.command("export", 1, "--out", "s3://bucket/old", "--part", part,
+                        env=server.environment())
+    field = fetch(server, "bucket/old", tmp_path / "copy") / "final.h5"
+    millrace("check", field)
+    with h5py.File(field) as index:
+        assert index.get("u", getlink=True).path.split("/")[2:] == ["past_1", "index", "u"]
 
 
 def test_an_archive_stages_no_more_snapshots_once_one_cannot_be_sent(server, cluster, tmp_path):

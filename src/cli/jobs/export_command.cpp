@@ -1,5 +1,6 @@
 #include <charconv>
 #include <cmath>
+#include <regex>
 
 #include "cli/client_command.hpp"
 #include "cli/commands.hpp"
@@ -77,9 +78,11 @@ ExportOptions options_for(const ExportRequest& request, const Grid& grid) {
 }
 
 void export_held(const ExportRequest& request, const Path& folder, HeldJob& job,
-                 const FolderLock& lock, const std::optional<Part>& part) {
+                 const FolderLock& lock, const std::optional<Part>& part,
+                 bool fits_parts_of_0_4_0 = false) {
   ExportOptions options = options_for(request, job.settings().grid);
   options.part = part;
+  options.fits_parts_of_0_4_0 = fits_parts_of_0_4_0;
   options.aligned = request.aligned;
   claim_output_folder(folder, job.status(), lock.user());
   export_results(job, lock, options);
@@ -117,6 +120,15 @@ void export_to_folder(const ExportRequest& request, Client& client, const std::s
   point_to_results(folder);
 }
 
+// The prefix may since have got its user's own files, and other prefixes within it.
+bool is_name_of_a_result(const std::string& name) {
+  static const std::regex kResult(
+      R"((final|series|diagnostics|breaks|walls|turbines|spectra_[xz]|averages_\d+|probes(_\d+)?|)"
+      R"(statistics(_wall_units|_folded)?|snapshots/step_\d+|planes/[xyz]_\d+|boxes/box_\d+))"
+      R"((\.parts/\d+-of-\d+)?\.(h5|xdmf|csv))");
+  return std::regex_match(name, kResult);
+}
+
 // What an interrupted export sent, and this one will not replace, must not pass for this one's.
 // Of an export by parts that can only be the final field, as in a folder.
 void set_stale_files_aside(S3Output& s3, const std::optional<Part>& part) {
@@ -125,8 +137,7 @@ void set_stale_files_aside(S3Output& s3, const std::optional<Part>& part) {
   };
   if (part && (part->number > 1 || is_staged("final.h5"))) return;
   for (const auto& [name, size] : FileSizes(s3.found())) {
-    if (name.starts_with('.') || name.starts_with("earlier/") || is_staged(name) ||
-        (part && !name.starts_with("final.")))
+    if (!is_name_of_a_result(name) || is_staged(name) || (part && !name.starts_with("final.")))
       continue;
     s3.keep_in_earlier(name);
     s3.remove(name);
@@ -152,7 +163,7 @@ void export_to_s3(const ExportRequest& request, Client& client, const std::strin
     require_same_job(id, status.at("submitted"), job.status());
     s3.note(job.status().at("saved_step"), job.status());
     s3.place().write_whole(".tried-" + name, {});
-    export_held(request, s3.folder(), job, lock, part);
+    export_held(request, s3.folder(), job, lock, part, part && s3.was_begun_by_0_4_0(*part));
     set_stale_files_aside(s3, part);
     s3.send(s3.folder());
     step = job.status().at("saved_step");

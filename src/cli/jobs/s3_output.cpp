@@ -20,6 +20,10 @@ std::string name_of_writer(const std::optional<Part>& part) {
   return part ? part->name() : "archive";
 }
 
+std::string mark_of_0_4_0(const Part& part) {
+  return fmt::format("{}-in-{}-parts", kJobMark, part.count);
+}
+
 [[noreturn]] void refuse_a_second_writer(const std::string& address) {
   fail<BadInput>("another command is writing the same to {}", address);
 }
@@ -82,7 +86,9 @@ S3Output::Staging::~Staging() {
 S3Output::S3Output(std::string_view address, const Path& staging, const Json& status,
                    const std::optional<Part>& part)
     : address_(place_address(address)),
-      place_(Place::open({address_, S3Settings::from_environment()})),
+      unguarded_(Place::open({address_, S3Settings::from_environment()})),
+      place_(Place::open({address_, S3Settings::from_environment()},
+                         {.before_change = [this] { require_turn(); }})),
       staging_(fs::absolute(staging) /
                    fmt::format("millrace-staging-{:016x}",
                                checksum(bytes_of(address_ + " " + name_of_writer(part)))),
@@ -90,7 +96,7 @@ S3Output::S3Output(std::string_view address, const Path& staging, const Json& st
   fs::remove_all(folder());
   create_folders(folder());
   claim(status, part);
-  turn_ = PlaceLock::try_take(*place_, name_of_writer(part), seat_in(staging_.root));
+  turn_ = PlaceLock::try_take(*unguarded_, name_of_writer(part), seat_in(staging_.root));
   if (!turn_) refuse_a_second_writer(address_);
   found_ = place_->list();
   note_ = note_in(text_in(*place_, kHistoryNote).value_or(""));
@@ -109,13 +115,17 @@ void S3Output::claim(const Json& status, const std::optional<Part>& part) const 
   };
   Json own = mark_of(status);
   if (part) {
-    const std::string of_0_4_0 = fmt::format("{}-in-{}-parts", kJobMark, part->count);
+    const std::string of_0_4_0 = mark_of_0_4_0(*part);
     if (const FileSizes found = place_->list(); !found.empty() && !found.contains(kJobMark))
       if (!found.contains(of_0_4_0) || parsed(place_->read_whole(of_0_4_0)) != own) refuse({});
     own["parts"] = part->count;
   }
-  const Json found = parsed(place_->write_if_absent(kJobMark, bytes_of(own.dump() + "\n")));
+  const Json found = parsed(unguarded_->write_if_absent(kJobMark, bytes_of(own.dump() + "\n")));
   if (found != own) refuse(found);
+}
+
+bool S3Output::was_begun_by_0_4_0(const Part& part) const {
+  return found_.contains(mark_of_0_4_0(part));
 }
 
 void S3Output::require_turn() const {
@@ -139,7 +149,6 @@ void S3Output::note(Step step, const Json& status) {
   Json note = note_up_to(step, status);
   if (note.is_null()) return;
   note["unnoted"] = unnoted_;
-  require_turn();
   place_->write_whole(kHistoryNote, bytes_of(note.dump() + "\n"));
   note_ = std::move(note);
 }
@@ -161,12 +170,10 @@ void S3Output::keep_in_earlier(const std::string& name) const {
   std::string place = "earlier/" + name;
   for (Index number = 2; found_.contains(place); ++number)
     place = fmt::format("earlier/{}/{}", number, name);
-  require_turn();
   place_->write(place, found_.at(name), place_->payload(name));
 }
 
 void S3Output::remove(const std::string& name) {
-  require_turn();
   place_->remove(name);
   found_.erase(name);
 }
@@ -189,7 +196,6 @@ void S3Output::send(const Path& within) const {
     const std::vector<Path>& paths = level.second;
     for_each_in_lanes(0, std::ssize(paths), kFilesAtOnce, [&](Index number) {
       const std::string name = paths[number].lexically_relative(folder());
-      require_turn();
       if (!is_noted(name) && found_.contains(name) && !has_bytes_of(paths[number], name))
         keep_in_earlier(name);
       send_file(*place_, paths[number], name);

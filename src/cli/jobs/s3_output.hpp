@@ -35,6 +35,8 @@ class S3Output {
   const Place& place() const { return *place_; }
   // What the prefix held as this command's turn began, less what it has removed.
   const FileSizes& found() const { return found_; }
+  // Whether 0.4.0 began the export that has this part.
+  bool was_begun_by_0_4_0(const Part& part) const;
   // The local folder that stands for the address.
   Path folder() const { return staging_.root / "files"; }
   // A local file that is never sent.
@@ -71,7 +73,8 @@ class S3Output {
   bool has_bytes_of(const Path& path, const std::string& name) const;
 
   std::string address_;
-  std::unique_ptr<Place> place_;
+  std::unique_ptr<Place> unguarded_;  // for the claim and the turn
+  std::unique_ptr<Place> place_;      // changes nothing once the turn is lost
   Staging staging_;
   std::unique_ptr<PlaceLock> turn_;
   FileSizes found_;
