@@ -71,6 +71,26 @@ def test_a_damaged_earlier_copy_is_not_trusted(cluster, tmp_path, faults):
         damage(folder / name, *fault)
     cluster.command("archive", 1, "--out", tmp_path / "out")
     assert [path.name for path in true if arrays(path) != true[path]] == []
+    assert (folder / "earlier/y_1.1.h5").exists()
+
+
+def test_a_damaged_table_of_probes_is_not_trusted(cluster, tmp_path):
+    cluster.command("archive", 1, "--out", tmp_path / "out", "--keep")
+    (table,) = tmp_path.glob("out/*/probes.csv")
+    true = table.read_text()
+    table.write_text(true.replace("\n5,", "\n6,"))
+    assert table.read_text() != true
+    cluster.command("archive", 1, "--out", tmp_path / "out")
+    assert table.read_text() == true
+
+
+def test_a_cancelled_job_keeps_no_snapshot_for_a_job_that_waited(cluster, case, tmp_path):
+    cluster.command("extend", 1, "--steps", 10**5)
+    cluster.command("pause", 1)
+    cluster.submit(case(**TABLES, initial={"kind": "job", "job": "1", "step": 15}), "--after", 1)
+    cluster.command("cancel", 1)
+    cluster.command("archive", 1, "--out", tmp_path / "out")
+    assert cluster.status(1)["snapshots"] == []
 
 
 @pytest.mark.parametrize("command", ["export", "archive"])

@@ -171,6 +171,8 @@ void require_predecessor(Cluster& cluster, const JobSpec& spec) {
 }
 
 void require_no_follower_at(Cluster& cluster, const Job& parent, Step step) {
+  // A failed follower still gets its start if the parent finishes, as a cancelled one never will.
+  if (parent.life().is_cancelled() && parent.life().is(Phase::halted)) return;
   const auto starts_there = [&](const Case& child) {
     const auto time = time_in_parent(child);
     try {
