@@ -71,7 +71,7 @@ class Results:
         `y_plus_folded` in it.
         """
         xr: Any = importlib.import_module("xarray")
-        groups = xr.open_groups(self.folder / "statistics.h5", engine="h5netcdf")
+        groups: dict[str, Any] = open_groups(self.folder / "statistics.h5")
         warn_of_withheld(groups.values())
         heights = groups["/"].sizes["y"]
         tree = xr.DataTree.from_dict(
@@ -178,26 +178,36 @@ def with_commas(values: object) -> object:
 
 
 def open_file(path: Path, group: str | None = None) -> xr.Dataset:
-    import xarray as xr
+    from .reopening import open_lazily
 
     if not path.exists():
         raise FileNotFoundError(f"the results have no {path}")
-    return xr.open_dataset(path, group=group, engine="h5netcdf")
+    return open_lazily(path, group)
+
+
+def open_groups(path: Path) -> dict[str, xr.Dataset]:
+    import h5py
+
+    groups = {"/": open_file(path)}
+    with h5py.File(path, "r") as file:
+        names: list[str] = []
+        file.visit(names.append)
+        return groups | {f"/{name}": open_file(path, name) for name in names
+                         if isinstance(file[name], h5py.Group)}
 
 
 def open_records(path: Path, *coordinates: str) -> xr.Dataset:
     """Such a file may have grown. If it is still open, HDF5 shows its name as it was then."""
     import h5py
-    import xarray as xr
+
+    from .reopening import open_lazily
 
     dataset = open_file(path)
     with open(path, "rb") as stream, h5py.File(stream) as file:
         records = file.attrs.get("records")
     if records != dataset.attrs.get("records"):
         dataset.close()
-        # The stream is closed with the last of its users.
-        unshared: Any = open(path, "rb")
-        dataset = xr.open_dataset(unshared, engine="h5netcdf")
+        dataset = open_lazily(path, is_shared=False)
     return with_coordinates(dataset, *coordinates)
 
 
