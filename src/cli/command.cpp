@@ -43,6 +43,7 @@ CLI::Option* add(CLI::App& app, const Option& option, Repeated* target) {
 
 CLI::Option* add(CLI::App& app, const Option& option, Path* target) {
   const auto set = [target, name = option.name](const std::string& value) {
+    if (value.empty()) fail<BadInput>("{} has no value", name);
     require_no_url(name, value);
     *target = value;
   };

@@ -8,6 +8,7 @@ import subprocess
 import h5py
 import numpy as np
 import pytest
+import xarray as xr
 
 from api import Api
 from cluster import background, millrace, read_summary, wait_until
@@ -49,6 +50,12 @@ def test_a_later_snapshot_does_not_stand_for_one_that_was_archived(start_cluster
 def test_an_option_without_its_value_does_not_swallow_the_next(option, tmp_path):
     said = millrace("archive", 1, "--out", tmp_path, option, "--keep", status=2).stderr
     assert "--staging has no value" in said
+
+
+def test_an_empty_path_does_not_stand_for_the_default(tmp_path):
+    assert "--cluster has no value" in millrace(
+        "cancel", 1, "--cluster", "", env={**os.environ, "MILLRACE_CLUSTER": tmp_path},
+        status=2).stderr
 
 
 def test_a_runs_folder_may_be_named_with_digits(case, tmp_path):
@@ -180,6 +187,14 @@ def test_an_archived_snapshot_is_aligned_on_request_and_the_first_is_kept(early,
     assert [kept.read_bytes() for kept in tmp_path.glob("out/*/earlier/*.h5")] == [first]
 
 
+def test_no_series_names_a_snapshot_that_is_no_longer_aligned(early, tmp_path):
+    early.command("archive", 1, "--keep", "--out", tmp_path / "out")
+    series = early.export(1, next(tmp_path.glob("out/*")), "--aligned") / "series.xdmf"
+    assert "snapshots/" in series.read_text()
+    early.command("archive", 1, "--out", tmp_path / "out")
+    assert "snapshots/" not in series.read_text()
+
+
 def test_a_final_field_that_is_set_aside_replaces_no_other(early, tmp_path):
     for steps in 4, 6:
         early.export(1, tmp_path / "out")
@@ -201,3 +216,18 @@ def test_an_open_dataset_gives_no_later_exports_values(package, early, tmp_path)
     for dataset in opened:
         with pytest.raises(OSError, match="open it again"):
             dataset.u.load()
+
+
+def test_a_file_that_xarray_opens_again_must_be_the_same(package, case, tmp_path):
+    path = case(time=BRIEF, statistics={"start_time": 0, "every_steps": 1},
+                output={"probes": [[1, 0, 1]]})
+    results = package.run(path, tmp_path / "out")
+    with xr.set_options(file_cache_maxsize=1):
+        arrays = [results.field().u, results.probes().u, results.statistics("wall_units").u_mean,
+                  package.results.open_groups(results.folder / "statistics.h5")["/folded"].u_mean]
+        assert all(array[1].values.any() for array in arrays)
+        results.statistics().close()
+        package.run(path, tmp_path / "out", set={"time.steps": 4})
+        for array in arrays:
+            with pytest.raises(OSError, match="open it again"):
+                array.load()

@@ -22,7 +22,9 @@ void SnapshotDrain::catch_up(const Json& status, const Written& written) {
   std::exception_ptr failure;
   if (!std::ranges::all_of(listed, [&](Step step) { return written_.contains(step); }))
     failure = write_fresh(status, written);
-  if (is_series_due_ && options_.aligned) write_series(FolderLock(folder_, user_).results());
+  // An aligned export's series must not go on naming snapshots that are no longer aligned.
+  if (is_series_due_ && (options_.aligned || std::filesystem::exists(folder_ / "series.xdmf")))
+    write_series(FolderLock(folder_, user_).results());
   is_series_due_ = false;
   if (failure) std::rethrow_exception(failure);
 }
