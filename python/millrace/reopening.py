@@ -41,6 +41,7 @@ def open_lazily(path: Path, group: str | None = None, *, is_shared: bool = True)
     """HDF5 shares a file with those who have it open already, and shows it as they found it."""
     backends: Any = xr.backends
     manager = backends.CachingFileManager(SameFile(path, is_shared), mode="r")
-    dataset = xr.open_dataset(backends.H5NetCDFStore(manager, group=group, mode="r"), engine="store")
+    store = backends.H5NetCDFStore(manager, group=group, mode="r")
+    dataset = xr.open_dataset(store, engine="store")
     dataset.encoding["source"] = str(path)
     return dataset
