@@ -174,12 +174,36 @@ class OutputSchedule {
     output_.front().check_export(world_.ask("hold", job_).body);
   }
 
+  // By the records and the disks: a branch may have to begin at a weak save of the job, which the
+  // job could compute again.
+  bool is_relied_on() const {
+    const leader::Progress parent = progress_of(world_.store, job_).value();
+    return std::ranges::any_of(children_, [&](const JobId& child) {
+      const Manifest* const start = start_of(world_.store, child);
+      return start != nullptr && progress_of(world_.store, child).value().earliest() == Step(0) &&
+             parent.earliest() < start->id.step && disks_->of_any_copies(*start).workers < 3;
+    });
+  }
+
+  // Deleting it would cost the branch its start. All workers are up, so that must pass by itself.
+  void delete_once_not_relied_on() {
+    for (const double limit = world_.now + 600; world_.ask("delete", job_).status != 200;
+         world_.run_for(5))
+      require(world_.now < limit, "job {} can never be deleted", job_);
+  }
+
+  void delete_one(const JobId& job) {
+    for (Index tries = 0; world_.ask("delete", job).status != 200; world_.ask("cancel", job)) {
+      if (++tries < 4) continue;
+      require(job == job_ && is_relied_on(), "job {} cannot be deleted", job);
+      return delete_once_not_relied_on();
+    }
+  }
+
   void delete_all() {
     children_.insert(children_.begin() + world_.pick(std::ssize(children_) + 1), job_);
     disks_->owe_nothing();
-    for (const JobId& job : children_)
-      for (Index tries = 0; world_.ask("delete", job).status != 200; world_.ask("cancel", job))
-        require(++tries < 4, "job {} cannot be deleted", job);
+    for (const JobId& job : children_) delete_one(job);
     world_.run_until(
         [&] {
           return std::ranges::all_of(world_.machines.all,
