@@ -259,6 +259,50 @@ TEST(Standing, AJobThatGrewMakesWayOnceTheHeadAsksForFewer) {
   world.run_until([&] { return world.status(grown)["workers"] == 3; }, 60);
 }
 
+TEST(Standing, AJobThatGrewOwesNothingOnceTheQueueHasBeenEmpty) {
+  Queue world(4);
+  const JobId grown = world.running(exactly(2), "bo");
+  const JobId head = world.queued(exactly(4));
+  world.ask("resize", grown, {{"workers", 3}, {"min_workers", 2}});
+  world.run_until([&] { return world.status(grown)["workers"] == 3; }, 30);
+  world.ask("cancel", head);
+  world.run_for(5);
+  const JobId late = world.submit(exactly(2));
+  world.run_for(60);
+  EXPECT_EQ(world.seen[late].state, "queued");
+}
+
+TEST(Standing, AJobThatWasResizedDownHasNoRightToItsFormerWorkers) {
+  Queue world(4);
+  const JobId grown = world.running(exactly(3), "bo");
+  const JobId head = world.queued(exactly(4));
+  for (const Index workers : {2, 3}) {
+    world.ask("resize", grown, {{"workers", workers}, {"min_workers", 2}});
+    world.run_until([&] { return world.status(grown)["workers"] == workers; }, 30);
+  }
+  world.ask("resize", head, {{"workers", 2}, {"min_workers", 2}});
+  world.run_until(head, "running", 30);
+}
+
+TEST(Standing, AJobThatGrewBackAfterALossKeepsItsWorkers) {
+  Queue world(4);
+  Case settings = exactly(4);
+  settings.resources.min_workers = 1;
+  const JobId job = world.running(settings, "bo");
+  for (const Index n : {2, 3}) world.crash(world.machine(n));
+  world.run_for(120);
+  ASSERT_EQ(world.status(job)["workers"], 2);
+  settings.resources.min_workers = 2;
+  const JobId waiter = world.submit(settings);
+  for (const Index n : {2, 3}) world.machines.start(world.machine(n));
+  world.run_until([&] { return world.status(job)["workers"] == 4; }, 300);
+  world.ask("cancel", waiter);
+  const JobId late = world.submit(exactly(2));
+  world.run_for(60);
+  EXPECT_EQ(world.seen[late].state, "queued");
+  EXPECT_EQ(world.status(job)["workers"], 4);
+}
+
 TEST(Standing, AJobThatIsResumedWhileItCatchesUpForAPauseTakesItsTurn) {
   Queue world(4);
   const JobId first = world.running(exactly(2));

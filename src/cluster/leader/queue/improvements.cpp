@@ -117,6 +117,7 @@ void improve_running_jobs(Round& round) {
   const std::shared_ptr<const MemoryHeld> held = round.memory();
   for (Job* job : round.running) {
     if (!job->run || is_due_to_stop(job->next) || job->next.attempt->takeover) continue;
+    round.settle_growth(*job);
     improve(round, *job, open_for_a_move(round, *job, idle), Room(round.cluster, *job, held));
     if (job->next.attempt->takeover)
       std::erase_if(idle, [](const Worker* worker) { return !worker->idle; });

@@ -207,11 +207,27 @@ std::set<JobId> Round::losers_for(const Job& job, bool goes_on) {
   return losers;
 }
 
+bool Round::others_wait(const Job& job) const {
+  return std::ranges::any_of(waiting,
+                             [&](const Job* other) { return other != &job && !other->run; });
+}
+
+void Round::settle_growth(Job& job) {
+  const Index own = job.next.attempt->own_workers, ranks = job.next.attempt->layout.ranks();
+  if (own == 0 || own >= ranks || others_wait(job)) return;
+  AttemptRecord attempt = *job.next.attempt;
+  attempt.own_workers = ranks;
+  job.next.attempt = std::make_shared<const AttemptRecord>(std::move(attempt));
+  cluster.touch(job.id);
+}
+
 Index Round::own_workers_of(const Job& job, const Crew& crew) const {
-  const auto waits = [&](const Job* other) { return other != &job && !other->run; };
-  if (!is_displaced(job) || std::ranges::none_of(waiting, waits)) return crew.layout.ranks();
+  if (!is_displaced(job)) return crew.layout.ranks();
   const AttemptRecord& last = *job.next.attempt;
-  return last.own_workers > 0 ? last.own_workers : last.layout.ranks();
+  // It gives up its right to workers by asking for fewer, and not by losing them.
+  const Index own =
+      std::min(last.own_workers > 0 ? last.own_workers : last.layout.ranks(), job.spec().wanted);
+  return others_wait(job) ? own : std::max(own, crew.layout.ranks());
 }
 
 void Round::start(Job& job, const Crew& crew, std::span<Job* const> ahead) {

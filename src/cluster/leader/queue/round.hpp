@@ -52,6 +52,8 @@ class Round {
   // A job that may have lost machines has first call on the spares, though it cannot yet say so: a
   // new leader has not heard from all its members, or the attempt's end is not yet settled.
   void hold_back_spares();
+  // What a running job has grown onto is its own once no other waits.
+  void settle_growth(Job& job);
   // Large jobs keep some idle workers from the queue. Any job may use them to replace a machine.
   void keep_spares();
 
@@ -72,6 +74,7 @@ class Round {
   Index starts = 0;
 
  private:
+  bool others_wait(const Job& job) const;
   std::set<JobId> losers_for(const Job& job, bool goes_on);
   Index own_workers_of(const Job& job, const Crew& crew) const;
   void keep_spares_for(Job& job, Index wanted, const Workers& candidates, Workers& into);
