@@ -180,7 +180,7 @@ Index racks_to_lose(const Census& census, std::span<const Index> nodes, Index sp
   return racks;
 }
 
-Survival protection_on(const Census& census, const Placement& placement) {
+Protection protection_on(const Census& census, const Placement& placement) {
   const Index owner = census.find(placement.owner);
   const Index owners = owner == kAbsent ? 0 : 1;
   const Index needed = std::max<Index>(placement.data_fragments, 1);
@@ -194,7 +194,7 @@ Survival protection_on(const Census& census, const Placement& placement) {
     std::erase_if(holders,
                   [&](Index node) { return census.rack_of(node) == census.rack_of(owner); });
   const Index fatal = owners + racks_to_lose(census, holders, std::ssize(holders) - needed);
-  return {{workers, fatal > 1}, std::max<Index>(fatal - 1, 0)};
+  return {workers, std::max<Index>(fatal - 1, 0)};
 }
 
 }  // namespace
@@ -252,39 +252,61 @@ std::partial_ordering Protection::operator<=>(const Protection& other) const {
 }
 
 Protection strongest(const Protection& a, const Protection& b) {
-  return {std::max(a.workers, b.workers), a.rack || b.rack};
+  return {std::max(a.workers, b.workers), std::max(a.racks, b.racks)};
 }
 
-MILLRACE_JSON(Protection, workers, rack)
+void to_json(Json& json, const Protection& value) {
+  json = {{"workers", value.workers}, {"rack", value.racks > 0}};
+  if (value.racks > 1) json["racks"] = value.racks;
+}
+
+void from_json(const Json& json, Protection& value) {
+  bool survives_a_rack = false;
+  read_member(json, "rack", survives_a_rack);
+  value.racks = survives_a_rack ? 1 : 0;
+  read_member(json, "racks", value.racks);
+  read_member(json, "workers", value.workers);
+}
 
 Protection weakest(const Protection& a, const Protection& b) {
-  return {std::min(a.workers, b.workers), a.rack && b.rack};
+  return {std::min(a.workers, b.workers), std::min(a.racks, b.racks)};
 }
 
-Survival weakest(const Survival& a, const Survival& b) {
-  return {weakest(a, static_cast<const Protection&>(b)), std::min(a.racks, b.racks)};
-}
-
-std::vector<std::optional<Survival>> protection_if_whole(std::span<const ShardRecord> shards,
-                                                         std::span<const StorageNode> nodes) {
+std::vector<std::optional<Protection>> protection_if_whole(std::span<const ShardRecord> shards,
+                                                           std::span<const StorageNode> nodes) {
   const Census census(nodes);
-  std::vector<std::optional<Survival>> each;
+  std::vector<std::optional<Protection>> each;
   each.reserve(shards.size());
   for (const ShardRecord& shard : shards) {
-    const Survival survival = protection_on(census, shard.placement);
+    const Protection survival = protection_on(census, shard.placement);
     each.push_back(survival.workers == depth_of(shard.placement) ? std::optional(survival)
                                                                  : std::nullopt);
   }
   return each;
 }
 
-Survival protection_of(std::span<const Placement> placements, std::span<const StorageNode> nodes) {
+Protection protection_of(std::span<const Placement> placements,
+                         std::span<const StorageNode> nodes) {
   if (placements.empty()) return {};
   const Census census(nodes);
-  Survival least{{census.size(), true}, census.size()};
+  Protection least{census.size(), census.size()};
   for (const Placement& placement : placements)
     least = weakest(least, protection_on(census, placement));
   return least;
+}
+
+// It places a shard for every node, and each save asks about the same nodes, so answers are kept.
+Index racks_for_any_owner(std::span<const StorageNode> nodes, Index cluster_size) {
+  constexpr std::size_t kMostAnswers = 16;
+  thread_local std::map<std::pair<Index, std::vector<StorageNode>>, Index> answers;
+  std::pair question(cluster_size, std::vector(nodes.begin(), nodes.end()));
+  if (const auto known = answers.find(question); known != answers.end()) return known->second;
+  if (answers.size() == kMostAnswers) answers.clear();
+  std::vector<NodeName> owners(nodes.size());
+  std::ranges::transform(nodes, owners.begin(), &StorageNode::name);
+  const Index racks = protection_of(place_shards(owners, nodes, {}, cluster_size), nodes).racks;
+  answers.emplace(std::move(question), racks);
+  return racks;
 }
 
 }  // namespace millrace::inline saving

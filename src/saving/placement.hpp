@@ -27,6 +27,7 @@ inline constexpr Index kNodesForWideCode = 24;  // a cluster of so many is *larg
 struct StorageNode {
   NodeName name;
   std::string rack;  // empty: a rack of its own
+  auto operator<=>(const StorageNode&) const = default;
 };
 
 // One placement for each owner, with holders spread evenly over `nodes` and outside the owner's
@@ -47,14 +48,14 @@ double storage_factor(const Placement& placement);
 
 struct Protection {
   Index workers = 0;  // any this many can be lost; -1 if a shard is already unreadable
-  bool rack = false;  // any one rack can be lost
+  Index racks = 0;    // or any this many racks
   bool operator==(const Protection&) const = default;
   // Neither part makes up for the other. So two can be unordered, and `!(a >= b)`, not `a < b`,
   // says that going from b to a gives something up.
   std::partial_ordering operator<=>(const Protection& other) const;
 };
 // That of the narrow code. No save waits for more.
-inline constexpr Protection kFullProtection{kNarrowCode.parity + 1, true};
+inline constexpr Protection kFullProtection{kNarrowCode.parity + 1, 1};
 // What both survive.
 Protection weakest(const Protection& a, const Protection& b);
 // The better of each part.
@@ -63,18 +64,17 @@ Protection strongest(const Protection& a, const Protection& b);
 inline Protection up_to_full(const Protection& protection) {
   return weakest(protection, kFullProtection);
 }
+inline Protection up_to_one_rack(const Protection& protection) {
+  return weakest(protection, {protection.workers, 1});
+}
 MILLRACE_HAS_JSON(Protection);
 
-// Protection as users are shown it. No decision or comparison reads the count of racks.
-struct Survival : Protection {
-  Index racks = 0;  // any this many can be lost
-};
-Survival weakest(const Survival& a, const Survival& b);
-
 // Of each shard. Nothing for one that has a place without one of `nodes`.
-std::vector<std::optional<Survival>> protection_if_whole(std::span<const ShardRecord> shards,
-                                                         std::span<const StorageNode> nodes);
+std::vector<std::optional<Protection>> protection_if_whole(std::span<const ShardRecord> shards,
+                                                           std::span<const StorageNode> nodes);
 // The least over all the shards, counting only copies on `nodes`.
-Survival protection_of(std::span<const Placement> placements, std::span<const StorageNode> nodes);
+Protection protection_of(std::span<const Placement> placements, std::span<const StorageNode> nodes);
+// The racks that a shard placed on `nodes` survives, whichever of them owns it.
+Index racks_for_any_owner(std::span<const StorageNode> nodes, Index cluster_size);
 
 }  // namespace millrace::inline saving

@@ -103,7 +103,7 @@ class Planner {
         sound_(holdings.sound),
         means_(means),
         present_(protection_at(sound_, means.sites)),
-        goal_{std::max(present_.workers, means.goal.workers), present_.rack || means.goal.rack},
+        goal_(strongest(present_, means.goal)),
         kept_(weakest(present_, means.most_kept)),
         start_(checksum(bytes_of(std::span(&salt, 1))) / 2),
         leaving_(leaving_in(named_)),
@@ -116,13 +116,15 @@ class Planner {
       for (const Code code : possible_codes())
         for (const NodeName& owner : owners)
           if (best_merit_ < merit_of(goal_, {.data_fragments = code.data}) && !has(dropped, owner))
-            weigh(build(owner, code, dropped));
+            weigh(evened_out(build(owner, code, dropped)));
     return best_;
   }
 
  private:
-  // Full protection comes before leaving a site, and that before what a wide code adds.
-  using Merit = std::tuple<Index, bool, Index, Index>;
+  // Full protection comes before leaving a site, that before the rest of what is kept, and that
+  // before any more.
+  using Level = std::pair<Index, Index>;  // workers, then racks
+  using Merit = std::tuple<Level, Index, Level, Level>;
 
   // Its own comes first, with more parity if the goal takes that.
   std::vector<Code> possible_codes() const {
@@ -138,6 +140,8 @@ class Planner {
     if (must_stay_wide || (widens && own <= 1)) {
       add_from(kWideCode, kWideCode.data);
       add_from(kWidenedCode, must_stay_wide ? 1 : 2);
+    } else if (widens && means_.most_kept.workers > kFullProtection.workers) {
+      add_from(kWidenedCode, kWidenedCode.data);
     }
     if (!must_stay_wide) add_from(kNarrowCode, 1);
     return codes;
@@ -148,14 +152,19 @@ class Planner {
         placement, [&](const NodeName& node) { return is_leaving(means_.sites, node); }));
   }
 
-  // Replaced fragments stay on their disks. So a shard that has some is not coded anew for the sake
-  // of more than full protection, which further parity can give.
+  // Replaced fragments stay on their disks. So a shard that has some is coded anew only for what is
+  // kept, and into few data fragments, which take the most room, only for full protection.
   Merit merit_of(const Protection& protection, const Placement& placement) const {
-    const Protection wanted = weakest(protection, goal_), full = up_to_full(wanted);
-    const bool recodes =
-        named_.data_fragments > 1 && placement.data_fragments != named_.data_fragments;
-    return {full.workers, full.rack, -std::ssize(leaving_in(placement)),
-            (recodes ? full : wanted).workers};
+    Protection wanted = weakest(protection, goal_);
+    const Index k = placement.data_fragments;
+    if (named_.data_fragments > 1 && k != named_.data_fragments)
+      wanted = weakest(wanted, k < kWidenedCode.data ? kFullProtection : means_.most_kept);
+    const auto up_to = [&](const Protection& most) {
+      const Protection counted = weakest(wanted, most);
+      return Level(counted.workers, counted.racks);
+    };
+    return {up_to(kFullProtection), -std::ssize(leaving_in(placement)), up_to(means_.most_kept),
+            up_to(goal_)};
   }
 
   bool is_perfect() const {
@@ -256,7 +265,7 @@ class Planner {
       return !node.empty() && rack_of(means_.sites, node) != rack_of(means_.sites, owner);
     };
     const auto lacks_rack = [&] {
-      return goal_.rack && std::ranges::count_if(holders, is_outside) < k;
+      return goal_.racks > 0 && std::ranges::count_if(holders, is_outside) < k;
     };
 
     for (const NodeName& node : nodes_of(sound_))
@@ -277,6 +286,43 @@ class Planner {
         holders.set(place - holders.begin(), node);
       }
     }
+    return placement;
+  }
+
+  // Moves one copy out of the owner's rack, or else the fullest, to the rack that has the fewest.
+  bool move_to_emptier_rack(Placement& placement) const {
+    std::map<std::string, Index> in_rack;
+    const auto crowding = [&](const NodeName& node) {
+      return node.empty() ? 0 : in_rack[rack_of(means_.sites, node)];
+    };
+    for (const NodeName& node : nodes_of(placement)) ++in_rack[rack_of(means_.sites, node)];
+    in_rack[rack_of(means_.sites, placement.owner)] += std::ssize(placement.holders);
+    Index from = 0;
+    for (Index place = 1; place < std::ssize(placement.holders); ++place)
+      if (crowding(placement.holders[place]) > crowding(placement.holders[from])) from = place;
+    Index fewest = crowding(placement.holders[from]) - 1;
+    const NodeName* to = nullptr;
+    for (std::size_t turn = 0; turn < means_.targets.size() && fewest > 0; ++turn) {
+      const NodeName& node = target(turn);
+      if (crowding(node) >= fewest || copy_on(placement, node) ||
+          !means_.can_send(placement.owner, node))
+        continue;
+      fewest = crowding(node);
+      to = &node;
+    }
+    if (to != nullptr) placement.holders.set(from, *to);
+    return to != nullptr;
+  }
+
+  // With only those moves that let it survive more racks.
+  Placement evened_out(Placement placement) const {
+    if (goal_.racks <= 1) return placement;
+    Index racks = protection_at(placement, means_.sites).racks;
+    for (Placement moved = placement; racks < goal_.racks && move_to_emptier_rack(moved);)
+      if (const Index now = protection_at(moved, means_.sites).racks; now > racks) {
+        racks = now;
+        placement = moved;
+      }
     return placement;
   }
 

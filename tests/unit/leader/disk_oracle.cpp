@@ -6,7 +6,7 @@ namespace {
 constexpr Index kMostPromised = 3;
 // A save that was under way may commit with a copy on a disk that has only just been lost.
 constexpr double kNoticeSeconds = 5;
-constexpr Protection kLost{-1, false};
+constexpr Protection kLost{-1, 0};
 // A repair that began while a worker was away may end this long after its return.
 constexpr double kAwaySeconds = 30;
 
@@ -45,12 +45,13 @@ Protection tried_protection(const Copies& copies) {
   for (std::vector<const Machine*> lost;
        found.workers < kMostPromised && survives(copies, lost, 0, found.workers + 1);)
     ++found.workers;
-  found.rack = found.workers >= 0 && std::ranges::all_of(copies, [&](const auto& held) {
-                 return can_be_read(copies, [&](const Machine* machine) {
-                   return machine->info.rack == held.first->info.rack;
-                 });
-               });
-  return found;
+  const bool survives_a_rack =
+      found.workers >= 0 && std::ranges::all_of(copies, [&](const auto& held) {
+        return can_be_read(copies, [&](const Machine* machine) {
+          return machine->info.rack == held.first->info.rack;
+        });
+      });
+  return {found.workers, survives_a_rack ? 1 : 0};
 }
 
 std::vector<Copies> copies_by_shard(const World& world, const Manifest& manifest,
@@ -85,7 +86,7 @@ Index DiskOracle::disks_lost_within(double seconds) const {
 void DiskOracle::note_lost_rack() {
   losses_.insert(losses_.end(), 4, world_.now);
   lost_at_ = world_.now;
-  if (owed_) owed_ = {owed_->rack ? 0 : -1, false};
+  if (owed_) owed_ = {owed_->racks > 0 ? 0 : -1, 0};
 }
 
 void DiskOracle::note_smaller_cluster(const Counts& stays) {
@@ -105,10 +106,10 @@ void DiskOracle::empty_drained(Machine& machine) {
   const Index away = std::ranges::count_if(world_.machines.all,
                                            [&](auto& entry) { return !is_here(entry.second); });
   if (away == 0 || !owed_ || has_save_that_survives(*owed_, is_any)) return;
-  const Protection rest{owed_->workers - away, false};
+  const Protection rest{owed_->workers - away, 0};
   require(rest.workers < 0 || has_save_that_survives(rest, is_here),
           "{} was shown as drained too soon", machine.info.name);
-  owed_->rack = owed_->rack && has_save_that_survives({0, true}, is_any);
+  if (!has_save_that_survives({0, 1}, is_any)) owed_->racks = 0;
   while (owed_->workers > 0 && !has_save_that_survives(*owed_, is_any)) --owed_->workers;
 }
 
@@ -127,7 +128,7 @@ Protection DiskOracle::of_latest_save(const Counts& counts) const {
     if (id.job != job_ || id.kind != DatasetKind::save ||
         id.step.value != world_.seen.at(job_).saved_step)
       continue;
-    Protection least{kMostPromised, true};
+    Protection least{kMostPromised, 1};
     for (const ShardRecord& shard : manifest.shards) {
       Copies copies;
       for (const auto& [node, copy] : copies_of(id, shard))
@@ -142,7 +143,7 @@ Protection DiskOracle::of_latest_save(const Counts& counts) const {
 }
 
 Protection DiskOracle::of_any_copies(const Manifest& manifest, const Counts& counts) const {
-  Protection least{kMostPromised, true};
+  Protection least{kMostPromised, 1};
   for (const Copies& copies : copies_by_shard(world_, manifest, counts))
     least = weakest(least, tried_protection(copies));
   return least;
@@ -158,7 +159,7 @@ std::optional<std::set<NodeName>> DiskOracle::fatal_loss(std::span<const Manifes
   std::vector<std::set<NodeName>> candidates{{}};
   std::map<std::string, std::set<NodeName>> racks;
   for (const auto& [name, machine] : world_.machines.all) {
-    if (losses.rack) racks[machine.info.rack].insert(name);
+    if (losses.racks > 0) racks[machine.info.rack].insert(name);
     for (std::size_t place = candidates.size(); place-- > 0;)
       if (std::ssize(candidates[place]) < losses.workers)
         candidates.emplace_back(std::set(candidates[place])).insert(name);
@@ -183,14 +184,14 @@ void DiskOracle::check(bool is_shown) {
   if (const auto status = is_shown ? world_.leader().status(job_) : std::nullopt;
       status && status->at("saved_step") > 0 && !status->at("protection").is_null()) {
     const Protection shown{status->at("protection").at("workers"),
-                           status->at("protection").at("rack")};
+                           status->at("protection").at("rack") == true ? 1 : 0};
     const Protection given = weakest(shown, of_latest_save(is_any));
     if (given >= owed_.value_or(kLost) && world_.now - lost_at_ > kNoticeSeconds) owed_ = given;
   }
   if (!owed_ || owed_->workers < 0) return;
   require(has_save_that_survives(*owed_, is_any),
           "at {} s, no save of job {} survives {} workers{} any more", world_.now, job_,
-          owed_->workers, owed_->rack ? " or a rack" : "");
+          owed_->workers, owed_->racks > 0 ? " or a rack" : "");
 }
 
 }  // namespace millrace::model

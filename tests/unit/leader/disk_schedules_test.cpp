@@ -117,7 +117,7 @@ class DiskSchedule {
   }
 
   void lose_rack(const std::string& rack) {
-    if (!oracle_->owed()->rack) return;
+    if (oracle_->owed()->racks == 0) return;
     note("the loss of", rack);
     oracle_->note_lost_rack();
     for (auto& [name, machine] : world_.machines.all) {

@@ -177,7 +177,7 @@ TEST(Fallbacks, ASaveThatLetsAnEarlierOneGoIsAtOnceKnownToHaveBeenAsSafe) {
   save(2, {"a"}).next.manifest.shards[0].placement = safe;
   save(3, {"a"});
   ASSERT_EQ(job.progress().fallbacks.size(), 1);
-  EXPECT_EQ(job.progress().fallbacks[0].protection, kFullProtection);
+  EXPECT_EQ(job.progress().fallbacks[0].protection, (Protection{3, 3}));
 }
 
 }  // namespace

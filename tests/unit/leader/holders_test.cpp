@@ -35,7 +35,8 @@ TEST(FailedLinks, OneWorkersBadRouteCostsNoJobItsRack) {
   cut(world, {0, 1}, {6, 10});
   DiskOracle oracles[] = {{world, first}, {world, second}};
   for (const double end = world.now + 200; world.now < end; world.tick())
-    for (const DiskOracle& oracle : oracles) ASSERT_TRUE(oracle.of_latest_save(&Machine::up).rack);
+    for (const DiskOracle& oracle : oracles)
+      ASSERT_EQ(oracle.of_latest_save(&Machine::up).racks, 1);
   await_a_new_save(world, second, 15);
 }
 

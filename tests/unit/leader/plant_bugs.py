@@ -103,7 +103,7 @@ BUGS = [
     ("protection leaves out snapshots", "requests/views.cpp",
      "ids = kept_datasets(cluster, job.id, DatasetKind::save);", "ids;"),
     ("protection always claims a rack", "requests/views.cpp",
-     '{"rack", protection.rack}', '{"rack", count > 0}'),
+     '{"rack", protection.racks > 0}', '{"rack", count > 0}'),
     ("protection counts workers that are down", "repair.cpp",
      "if (worker.record.down || worker.record.drained) away_", "if (worker.record.drained) away_"),
     ("protection counts copies that are unchecked", "state/copies.cpp",

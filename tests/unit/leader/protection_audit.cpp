@@ -82,7 +82,7 @@ bool ProtectionAudit::has_heard_of_every_restart() {
 
 void ProtectionAudit::check(const JobId& job, const Json& status) {
   const Protection claimed{status.at("protection").at("workers"),
-                           status.at("protection").at("rack")};
+                           status.at("protection").at("rack") == true ? 1 : 0};
   // It shows 0 while all that is left is being checked.
   double& zero_since = zero_since_.try_emplace(job, world_.now).first->second;
   if (claimed.workers != 0) zero_since = world_.now;
@@ -107,14 +107,14 @@ void ProtectionAudit::check(const JobId& job, const Json& status) {
     const Protection survived = survived_by(*access->manifest);
     require(survived >= claimed || is_part_of_a_join(store, id, kept),
             "job {} is said to survive {} losses{}, but {} survives {}{}", job, claimed.workers,
-            claimed.rack ? " or a rack" : "", id.text(), survived.workers,
-            survived.rack ? " or a rack" : "");
+            claimed.racks > 0 ? " or a rack" : "", id.text(), survived.workers,
+            survived.racks > 0 ? " or a rack" : "");
     claims_ += claimed.workers > 0 ? 1 : 0;
   }
 }
 
 Protection ProtectionAudit::survived_by(const Manifest& manifest) const {
-  Protection least{std::numeric_limits<Index>::max(), true};
+  Protection least{std::numeric_limits<Index>::max(), 1};
   for (const ShardRecord& shard : manifest.shards) {
     std::vector<const Machine*> holders;
     for (const auto& [node, copy] : copies_of(manifest.id, shard))
@@ -126,10 +126,10 @@ Protection ProtectionAudit::survived_by(const Manifest& manifest) const {
     for (const Machine* holder : holders) {
       std::vector<const Machine*> rest = holders;
       std::erase_if(rest, [&](auto* other) { return other->info.rack == holder->info.rack; });
-      least.rack = least.rack && losses_survived(shard.placement, rest) >= 0;
+      if (losses_survived(shard.placement, rest) < 0) least.racks = 0;
     }
   }
-  least.rack = least.rack && least.workers >= 0;
+  if (least.workers < 0) least.racks = 0;
   return least;
 }
 

@@ -27,7 +27,7 @@ struct Finished {
   }
   Protection protection() {
     const Json shown = world.status(job)["protection"];
-    return {shown["workers"], shown["rack"]};
+    return {shown["workers"], shown["rack"] == true ? 1 : 0};
   }
   void destroy(Machine& machine) {
     world.crash(machine);
@@ -162,14 +162,14 @@ TEST(Repair, TheOnlyCopyOutsideARackIsKeptThoughItsDiskIsFull) {
   run.world.run_for(7);
   run.destroy(run.world.machine(0));
   run.world.run_for(20);
-  EXPECT_EQ(run.protection(), (Protection{3, true}));
+  EXPECT_EQ(run.protection(), (Protection{3, 1}));
 }
 
 TEST(Repair, CopiesThatWereReplacedAreFoundAgainWhenTheyAreNeeded) {
   Finished run(12, 4, "abababababab");
   for (Index number = 0; number < 12; number += 2) run.world.crash(run.world.machine(number));
   run.world.run_for(40);
-  ASSERT_EQ(run.protection(), (Protection{3, false}));
+  ASSERT_EQ(run.protection(), (Protection{3, 0}));
   run.world.replace_leader(1);
   for (Index number = 1; number < 12; number += 2) run.destroy(run.world.machine(number));
   run.world.run_for(2);
@@ -184,10 +184,10 @@ TEST(Repair, ARackThatReturnsWithFullDisksProtectsAgain) {
   Machine& outside = run.world.machine(7);
   run.world.crash(outside);
   run.world.run_for(20);
-  ASSERT_EQ(run.protection(), (Protection{3, false}));
+  ASSERT_EQ(run.protection(), (Protection{3, 0}));
   outside.full_until = kForEver;
   run.world.machines.start(outside);
-  run.world.run_until([&] { return run.protection() == Protection{3, true}; }, 10);
+  run.world.run_until([&] { return run.protection() == Protection{3, 1}; }, 10);
 }
 
 TEST(Repair, EveryShardIsCheckedThoughNoLeaderLastsForARound) {

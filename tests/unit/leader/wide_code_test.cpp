@@ -1,6 +1,5 @@
 // A large cluster's saves have the wide code, keep it, and hold nothing up for it.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "cluster/leader/state/records.hpp"
 #include "cluster/leader/state/shard_table.hpp"
@@ -139,13 +138,18 @@ TEST(WideCode, WideRecordsAreNotJoinedOnceTheClusterIsSmall) {
 
 TEST(WideCode, ANarrowSaveGetsMoreParityOnceTheClusterHasGrown) {
   for (const auto& [workers, files] : {std::pair(12, 14), {6, 9}, {4, 24}}) {
-    WideJob run(workers, 1);
+    WideJob run(workers, 4);
     for (Index n = workers; n < 24; ++n) run.world.machines.add();
     run.world.run_for(30);
     EXPECT_EQ(run.protection()["workers"], 6);
-    EXPECT_EQ(run.world.store.written.at(run.manifest().id).size(), files);
+    EXPECT_EQ(run.world.store.written.at(run.manifest().id).size(), 4 * files);
+    const double factor = storage_factor(run.manifest().shards[0].placement);
     run.destroy_copies(6);
     EXPECT_TRUE(run.world.machines.exists(run.manifest()));
+    for (Index lost = 0; lost < 6; ++lost) run.world.machines.add();
+    run.world.run_for(30);
+    EXPECT_TRUE(run.world.machines.is_whole(run.manifest()));
+    EXPECT_EQ(storage_factor(run.manifest().shards[0].placement), factor);
   }
 }
 
@@ -163,16 +167,55 @@ TEST(WideCode, WhatWasRepairedInAShortageIsWidenedAfterIt) {
   EXPECT_EQ(run.protection()["workers"], 6);
 }
 
-// Expected to fail. Repair crowds the fragments into three racks, and does not spread them again.
-TEST(WideCode, KnownIssueTwoRacksOfFiveAreSurvivedAgainOnceOneHasReturned) {
+TEST(WideCode, TwoRacksOfFiveAreSurvivedAgainOnceOneHasReturned) {
   WideJob run(40, 1, 10, 5);
   ASSERT_EQ(run.protection()["racks"], 2);
   for (Index n = 1; n < 40; n += 5) run.stop({n, n + 1});
   run.world.run_for(60);
   for (Index n = 1; n < 40; n += 5) run.start({n, n + 1});
   run.world.run_for(120);
-  const Index racks = run.protection()["racks"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(racks, 2), "Which is: 1");
+  EXPECT_EQ(run.protection()["racks"], 2);
+}
+
+TEST(WideCode, ASaveThatSurvivesTwoRacksStaysUntilALaterOneDoes) {
+  WideJob run(25, 1, kEndless, 5);
+  const auto fallbacks = [&] { return progress_of(run.world.store, run.job)->fallbacks; };
+  ASSERT_EQ(run.protection()["racks"], 2);
+  run.stop({23, 24});
+  run.world.run_for(30);
+  run.world.ask("pause", run.job);
+  run.world.run_until(run.job, "paused", 30);
+  EXPECT_EQ(run.protection()["racks"], 1);
+  ASSERT_EQ(fallbacks().size(), 1);
+  EXPECT_THAT(run.world.status(run.job)["warnings"].dump(), testing::HasSubstr("kept meanwhile"));
+  run.start({23, 24});
+  run.world.run_until([&] { return fallbacks().empty(); }, 60);
+  EXPECT_EQ(run.protection()["racks"], 2);
+}
+
+TEST(WideCode, RecordsThatSurviveTwoRacksAreJoinedOnlyIntoOneThatDoes) {
+  World world(25, 1, 5);
+  Case settings = small_case(1, kEndless, 40);
+  settings.output.probes = {{1, 0, 1}};
+  world.submit(settings);
+  world.run_until([&] { return world.store.kept.size() == 4; }, 90);
+  const std::set<DatasetId> parts = world.store.kept;
+  world.crash(world.machine(23));
+  world.run_for(100);
+  EXPECT_THAT(world.store.kept, testing::IsSupersetOf(parts));
+  world.machines.start(world.machine(23));
+  world.run_until([&] { return !world.store.kept.contains(*parts.begin()); }, 100);
+}
+
+TEST(WideCode, ASaveIsCodedAnewWhenTooFewAreLeftForItsOwnCode) {
+  for (const Index dead : {4, 6}) {
+    WideJob run(24, 16);
+    run.stop({24 - dead, 24});
+    run.world.run_for(60);
+    EXPECT_EQ(run.protection()["workers"], 6);
+    for (Index n = 24 - dead; n < 24; ++n) run.world.ask("remove", run.world.machine(n).info.name);
+    EXPECT_EQ(run.world.leader().workers().size(), 24 - dead);
+  }
 }
 
 TEST(ShardTable, HasTheBytesThatWereFirstStored) {

@@ -18,6 +18,8 @@ class OutageSchedule {
       machine.info.rack = fmt::format("rack{}", std::min(world_.pick(racks), world_.pick(racks)));
       nodes_.push_back({name, machine.info.rack});
     }
+    listed_ = nodes_;
+    racks_owed_ = racks_for_any_owner(listed_, 0);
     world_.run_for(15);
   }
 
@@ -40,7 +42,8 @@ class OutageSchedule {
     world_.run_until(job_, "paused", 100);
     const auto is_at_rest = [&] {
       return progress_of(world_.store, job_)->fallbacks.empty() &&
-             world_.status(job_)["protection"]["workers"] == 6;
+             world_.status(job_)["protection"]["workers"] == 6 &&
+             world_.status(job_)["protection"]["racks"] >= racks_owed_;
     };
     world_.run_until(is_at_rest, 200);
   }
@@ -59,8 +62,11 @@ class OutageSchedule {
     world_.notes.push_back(fmt::format("{} s: FAULT {} on {}", world_.now, kind, chosen.info.name));
     if (kind == 0) return start_all();
     if (kind == 1) return world_.replace_leader(world_.uniform(0, 4));
-    if (kind == 2 && std::ssize(nodes_) - ++drains_ >= kNodesForWideCode)
+    if (kind == 2 && std::ssize(nodes_) - ++drains_ >= kNodesForWideCode) {
+      std::erase_if(listed_, [&](const auto& node) { return node.name == chosen.info.name; });
+      racks_owed_ = std::min(racks_owed_, racks_for_any_owner(listed_, 0));
       return world_.send({"admin", true, "drain", chosen.info.name, Json::object()});
+    }
     const double share = kind > 4 ? world_.uniform(0, 0.7) : 0;
     for (auto& [name, machine] : world_.machines.all)
       if (&machine == &chosen || (kind == 4 && machine.info.rack == chosen.info.rack) ||
@@ -70,9 +76,9 @@ class OutageSchedule {
 
   // Copies that a repair has replaced count too, and so do those on machines that are off.
   Protection on_disks(const DatasetId& id) const {
-    Protection least{std::ssize(nodes_), true};
+    Protection least{std::ssize(nodes_), std::ssize(nodes_)};
     for (const auto& [rank, versions] : shards_.at(id)) {
-      Protection most{-1, false};
+      Protection most{-1, 0};
       for (const ShardRecord& shard : versions) {
         std::vector<StorageNode> holders;
         for (const auto& [node, copy] : copies_of(id, shard))
@@ -87,7 +93,7 @@ class OutageSchedule {
 
   // Of the last save, or of the records of one step: by a dataset that has it, or an earlier save.
   Protection safety_of(const DatasetId& item, const Ids& ways) const {
-    Protection most{-1, false};
+    Protection most{-1, 0};
     for (const DatasetId& way : ways)
       if (way.kind == DatasetKind::save
               ? way == item || way.step < item.step
@@ -121,13 +127,16 @@ class OutageSchedule {
     for (const auto& [id, step] : follows_) items.insert(id);
     for (const DatasetId& item : items) {
       const Protection was = safety_of(item, before), is = safety_of(item, ways);
-      require(is >= was, "at {} s, a deletion took {} from {} to {}", world_.now, item.text(),
+      require(is >= weakest(was, {was.workers, std::max<Index>(racks_owed_, 1)}),
+              "at {} s, a deletion took {} from {} to {}", world_.now, item.text(),
               Json(was).dump(), Json(is).dump());
     }
   }
 
   World world_;
   std::vector<StorageNode> nodes_;
+  std::vector<StorageNode> listed_;  // and not drained
+  Index racks_owed_ = 0;
   JobId job_;
   Index drains_ = 0;
   Index batches_ = 0;

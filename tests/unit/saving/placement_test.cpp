@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "base/json.hpp"
 #include "saving/repair_plans.hpp"
 
 namespace millrace {
@@ -20,7 +21,7 @@ Protection brute_force(const Placement& placement, const std::vector<StorageNode
       return false;
     });
   };
-  Protection found{std::ssize(nodes), survives(0)};
+  Protection found{std::ssize(nodes), survives(0) ? 1 : 0};
   for (unsigned lost = 0; lost < 1U << nodes.size(); ++lost)
     if (std::popcount(lost) <= found.workers && !survives(lost))
       found.workers = std::popcount(lost) - 1;
@@ -29,7 +30,7 @@ Protection brute_force(const Placement& placement, const std::vector<StorageNode
     for (std::size_t i = 0; i < nodes.size(); ++i)
       if (nodes[i].name == member.name || (!member.rack.empty() && nodes[i].rack == member.rack))
         lost |= 1U << i;
-    found.rack = found.rack && survives(lost);
+    if (!survives(lost)) found.racks = 0;
   }
   return found;
 }
@@ -41,7 +42,8 @@ TEST(Placement, AnOwnerThatTakesNoFragmentsStillSurvivesTheLossOfItsRack) {
     for (Index i = 0; i < count; ++i)
       all.push_back({fmt::format("n{}", i), fmt::format("rack {}", i % 3)});
     const auto placements = place_shards({&all[0].name, 1}, std::span(all).subspan(1), all);
-    EXPECT_EQ(protection_of(placements, all), (Protection{count > 24 ? 6 : 3, true})) << count;
+    EXPECT_EQ(up_to_one_rack(protection_of(placements, all)), (Protection{count > 24 ? 6 : 3, 1}))
+        << count;
   }
 }
 
@@ -50,7 +52,7 @@ TEST(Placement, SurvivesThreeWorkersOrARackOrElseTheMostThatTheNodesAllow) {
   for (int trial = 0; trial < 1000; ++trial) {
     const auto nodes = random_nodes(random, 17);
     const auto placements = place_shards(names_of(nodes), nodes);
-    ASSERT_EQ(protection_of(placements, nodes), best_possible(nodes)) << trial;
+    ASSERT_EQ(up_to_one_rack(protection_of(placements, nodes)), best_possible(nodes)) << trial;
     for (const Placement& placement : placements) {
       std::set<NodeName> distinct(placement.holders.begin(), placement.holders.end());
       distinct.insert(placement.owner);
@@ -65,7 +67,8 @@ TEST(Placement, ALargeClusterSurvivesSixWorkersWhateverItsRacks) {
     unlabelled.push_back(large);
     for (const auto& racks : {unlabelled, {large, kNodesForWideCode - large}}) {
       const auto nodes = nodes_in_racks(racks);
-      EXPECT_EQ(protection_of(place_shards(names_of(nodes), nodes), nodes), (Protection{6, true}));
+      EXPECT_EQ(up_to_one_rack(protection_of(place_shards(names_of(nodes), nodes), nodes)),
+                (Protection{6, 1}));
     }
   }
 }
@@ -81,15 +84,22 @@ TEST(Placement, ProtectionAgreesWithTryingEveryLoss) {
     Placement placement{names.front(), 0, std::vector(names.begin() + 1, names.end())};
     if (names.size() > 1) placement.data_fragments = 1 + random() % placement.holders.size();
     lose_some(nodes, random);
-    ASSERT_EQ(protection_of({&placement, 1}, nodes), brute_force(placement, nodes)) << trial;
+    ASSERT_EQ(up_to_one_rack(protection_of({&placement, 1}, nodes)), brute_force(placement, nodes))
+        << trial;
   }
 }
 
 TEST(Placement, NoNumberOfWorkersMakesUpForARack) {
-  const Protection full{3, true}, many{3, false}, spread{1, true};
+  const Protection full{3, 1}, many{3, 0}, spread{1, 1};
   EXPECT_TRUE(full > many && full > spread && full >= full);
   EXPECT_FALSE(many >= spread || spread >= many);
-  EXPECT_EQ(weakest(many, spread), (Protection{1, false}));
+  EXPECT_EQ(weakest(many, spread), (Protection{1, 0}));
+}
+
+TEST(Placement, StoredProtectionHasItsCountOfRacksOrElseAtMostOne) {
+  EXPECT_EQ(Json(Protection{6, 2}).get<Protection>(), (Protection{6, 2}));
+  EXPECT_EQ(Json::parse(R"({"workers": 6, "rack": true})").get<Protection>(), (Protection{6, 1}));
+  EXPECT_EQ(Json::parse(R"({"workers": 3, "rack": false})").get<Protection>(), (Protection{3, 0}));
 }
 
 TEST(Placement, FourThousandNodesShareTheLoadAndEachHasAboutFortyPeers) {
@@ -111,7 +121,7 @@ TEST(Placement, FourThousandNodesShareTheLoadAndEachHasAboutFortyPeers) {
 TEST(Placement, OneNodeIsNotMadeToHoldAWholeLargeRack) {
   const auto nodes = nodes_in_racks({100, 1});
   const auto placements = place_shards(names_of(nodes), nodes);
-  EXPECT_EQ(protection_of(placements, nodes), (Protection{6, false}));
+  EXPECT_EQ(protection_of(placements, nodes), (Protection{6, 0}));
   for (const Placement& placement : placements) EXPECT_EQ(placement.data_fragments, 15);
 }
 

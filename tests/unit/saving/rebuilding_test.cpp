@@ -8,7 +8,7 @@ namespace millrace {
 namespace {
 
 Protection protection_on(const Placement& placement, const std::vector<StorageNode>& nodes) {
-  return protection_of({&placement, 1}, nodes);
+  return up_to_one_rack(protection_of({&placement, 1}, nodes));
 }
 
 std::set<NodeName> some_of(const std::vector<StorageNode>& nodes, Index one_in,
@@ -91,7 +91,7 @@ TEST(Rebuilding, AWideCodeGetsBackItsWorkersAndItsRacks) {
       lost.resize(1 + round % 6);
       std::erase_if(nodes, [&](auto& node) { return std::ranges::count(lost, node.name) > 0; });
       placement = rebuilt_on(placement, nodes, round).value();
-      const Survival after = protection_of({&placement, 1}, nodes);
+      const Protection after = protection_of({&placement, 1}, nodes);
       ASSERT_EQ(after.workers, 6);
       ASSERT_GE(after.racks, survived) << racks << " " << round;
       ASSERT_EQ(rebuilt_on(placement, nodes, round), std::nullopt);

@@ -35,7 +35,7 @@ inline std::vector<StorageNode> random_nodes(std::mt19937& random, Index most) {
 inline Protection best_possible(const std::vector<StorageNode>& nodes) {
   std::set<std::string> racks;
   for (const StorageNode& node : nodes) racks.insert(node.rack.empty() ? node.name : node.rack);
-  return {std::min<Index>(3, std::ssize(nodes) - 1), racks.size() > 1};
+  return {std::min<Index>(3, std::ssize(nodes) - 1), racks.size() > 1 ? 1 : 0};
 }
 
 inline void lose_some(std::vector<StorageNode>& nodes, std::mt19937& random) {
@@ -66,7 +66,7 @@ inline std::optional<Placement> rebuilt_on(const Placement& placement,
                           targets,
                           always,
                           always,
-                          {std::max<Index>(3, depth_of(placement)), best_possible(nodes).rack}},
+                          {std::max<Index>(3, depth_of(placement)), best_possible(nodes).racks}},
                          salt);
 }
 

@@ -25,7 +25,7 @@ class PlacedSave {
     }
   }
 
-  Survival claim() const { return protection_of(placements_, nodes_); }
+  Protection claim() const { return protection_of(placements_, nodes_); }
 
   bool is_lost_with(std::span<const Index> lost) const {
     std::vector<char> is_up(nodes_.size(), 1);
@@ -100,7 +100,7 @@ TEST(WideCode, TenNeighbouringRacksAreNoWorseThanOthersEvenWithoutLabels) {
 
 TEST(WideCode, MoreRacksSurviveMoreOfThem) {
   for (const auto& [racks, survived] : {std::pair(2, 1), {4, 1}, {5, 2}, {11, 3}, {21, 6}}) {
-    const Survival claim = PlacedSave(std::vector<Index>(racks, 24)).claim();
+    const Protection claim = PlacedSave(std::vector<Index>(racks, 24)).claim();
     EXPECT_EQ(claim.workers, 6);
     EXPECT_EQ(claim.racks, survived) << racks;
   }

@@ -8,6 +8,11 @@ const std::string& rack_of(const Worker& worker) {
   return worker.info().rack.empty() ? worker.name() : worker.info().rack;
 }
 
+void narrow(std::optional<std::set<std::string>>& names, const std::set<std::string>& to) {
+  if (!names) names = to;
+  std::erase_if(*names, [&](const std::string& name) { return !to.contains(name); });
+}
+
 }  // namespace
 
 Cover::Cover(const Cluster& cluster, const Protection& wanted) : wanted_(wanted) {
@@ -27,23 +32,24 @@ void Cover::add(const Dataset* dataset) {
 
 void Cover::add(const Placement& shard) {
   const Protection protection = protection_at(shard, up_);
-  if (protection.workers < std::max<Index>(wanted_.workers, 0)) {
-    std::set<NodeName> whole_on;
-    for (const NodeName& node : nodes_of(shard))
-      if (copy_on(shard, node) == CopyKind{} && (!whole_on_ || whole_on_->contains(node)))
-        whole_on.insert(node);
-    whole_on_ = std::move(whole_on);
-  }
-  if (!wanted_.rack || protection.rack) return;
+  std::set<std::string> whole_on, whole_in;
+  for (const NodeName& node : nodes_of(shard))
+    if (copy_on(shard, node) == CopyKind{}) {
+      whole_on.insert(node);
+      whole_in.insert(up_.at(node).rack);
+    }
+  if (protection.workers < std::max<Index>(wanted_.workers, 0)) narrow(whole_on_, whole_on);
+  if (protection.racks >= wanted_.racks) return;
+  if (wanted_.racks > 1) return narrow(fatal_racks_, whole_in);
   for (const NodeName& node : nodes_of(shard))
     if (const std::string& rack = up_.at(node).rack; !is_readable(
             shard, [&](const auto& other) { return !other.empty() && up_.at(other).rack != rack; }))
-      fatal_racks_.insert(rack);
+      narrow(fatal_racks_, {rack});
 }
 
 bool Cover::includes(const Worker& worker) const {
   return (!whole_on_ || whole_on_->contains(worker.name())) &&
-         fatal_racks_.size() == fatal_racks_.count(rack_of(worker));
+         (!fatal_racks_ || fatal_racks_->contains(rack_of(worker)));
 }
 
 }  // namespace millrace::leader

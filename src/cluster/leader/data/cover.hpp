@@ -24,7 +24,8 @@ class Cover {
   Sites up_;
   // If some shard survives too few workers: those that have a whole copy of each such shard.
   std::optional<std::set<NodeName>> whole_on_;
-  std::set<std::string> fatal_racks_;  // whose loss would leave some shard unreadable
+  // Those that are part of every fatal loss of racks, if any such loss is to be survived.
+  std::optional<std::set<std::string>> fatal_racks_;
 };
 
 }  // namespace millrace::leader

@@ -42,6 +42,13 @@ bool is_wider_than_a_join(const Cluster& cluster, const Manifest& part) {
   return size_of(cluster) < kNodesForWideCode && std::ranges::any_of(part.shards, is_wide);
 }
 
+// A part without former holders has no copies but those that its manifest names.
+Protection wanted_of_a_join(const Needs& needs, const Dataset& part) {
+  std::optional<Protection> had;
+  if (part.next.copies.former_holders().empty()) had.emplace();
+  return needs.wanted_for(&part, had);
+}
+
 // Records after a fallback, or after the kept copy, stay as their solvers wrote them, so that a
 // rebuild can make each alone. Once the target has fallen far behind, those that it has stay
 // instead, so that they can be fetched.
@@ -76,13 +83,29 @@ Index most_shard_bytes(const Job& job) {
   return std::min(*median, kMostShardBytes);
 }
 
+// Their join could not take their place until the workers that are away or full can serve again.
+void put_off_safer_ones(const Cluster& cluster, std::vector<Candidate>& candidates) {
+  const Index size = size_of(cluster);
+  if (std::ssize(cluster.storage) == size) return;
+  const Protection at_hand = best_protection(cluster.storage, size);
+  const Protection asked = most_that_is_asked(cluster);
+  if (at_hand >= asked) return;
+  const Needs needs(cluster, asked, {});
+  for (Candidate& each : candidates)
+    if (each.contents &&
+        !(at_hand >= wanted_of_a_join(needs, cluster.datasets.at(each.manifest->id))))
+      each.contents.reset();
+}
+
 // The earliest run of datasets that is worth joining, at its longest. It may be empty.
 Parts choose_parts(const Cluster& cluster, const Job& job) {
   std::vector<Candidate> all;
   const bool waits_for_target = joins_wait_for_target(cluster, job);
   for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::records))
     all.push_back(candidate_of(cluster, job, cluster.datasets.at(id), waits_for_target));
-  const Index most = std::ssize(all) < kFewestParts ? 0 : most_shard_bytes(job);
+  if (std::ssize(all) < kFewestParts) return {};
+  put_off_safer_ones(cluster, all);
+  const Index most = most_shard_bytes(job);
   Parts parts;
   for (auto first = all.begin(); first != all.end() && parts.empty(); ++first) {
     if (!first->contents) continue;
@@ -191,14 +214,10 @@ void let_parts_go(Cluster& cluster) {
           stop_keeping(cluster, part);
 }
 
-// A part without former holders has no copies but those that its manifest names.
 bool is_as_safe_as_its_parts(const Cluster& cluster, const Dataset& joined) {
   const Needs needs(cluster, most_that_is_asked(cluster), staying_nodes(cluster));
   return std::ranges::all_of(joined.next.replaces, [&](const DatasetId& id) {
-    const Dataset& part = cluster.datasets.at(id);
-    std::optional<Protection> had;
-    if (part.next.copies.former_holders().empty()) had.emplace();
-    return needs.gives(&joined, needs.wanted_for(&part, had));
+    return needs.gives(&joined, wanted_of_a_join(needs, cluster.datasets.at(id)));
   });
 }
 

@@ -71,8 +71,10 @@ Needs::Needs(const Cluster& cluster, const Protection& asked, std::vector<Storag
 // are needed. So a dataset may be as safe as it ever was.
 Protection Needs::wanted_for(const Dataset* dataset, const std::optional<Protection>& had) const {
   if (dataset == nullptr) return weakest(had.value_or(kFullProtection), asked_);
+  const Copies& copies = dataset->next.copies;
+  const Index depth = std::max(kFullProtection.workers, copies.former_depth());
   const Protection once =
-      had.value_or(strongest(kFullProtection, {dataset->next.copies.former_depth()}));
+      had.value_or(Protection{depth, copies.former_holders().empty() ? 1 : depth});
   return strongest(weakest(once, asked_),
                    weakest(protection_on(dataset->next, listed_), most_that_is_kept(asked_)));
 }

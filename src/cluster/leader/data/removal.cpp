@@ -29,7 +29,8 @@ bool is_way_to_lost_data(const Cluster& cluster, const Dataset& dataset) {
   return false;
 }
 
-// Whoever removes a worker accepts what the others can give, but never a loss.
+// Whoever removes a worker accepts what the others can give, but never a loss. A second rack can
+// hang on one full disk, so that is not waited for.
 bool awaits_rebuilding(const Cluster& cluster, const Dataset& dataset, const Worker& worker) {
   if (!needs_worker(cluster, dataset, worker)) return false;
   if (!dataset.protection) return true;
@@ -37,7 +38,7 @@ bool awaits_rebuilding(const Cluster& cluster, const Dataset& dataset, const Wor
       (is_unreadable(dataset) && has_fallback(cluster, dataset.id())))
     return false;
   const std::vector<StorageNode> rest = staying_nodes(cluster);
-  const Protection best = best_protection(rest, size_of(cluster));
+  const Protection best = up_to_one_rack(best_protection(rest, size_of(cluster)));
   return !Needs(cluster, best, up_nodes(cluster)).gives(&dataset, best);
 }
 

@@ -230,9 +230,8 @@ bool Repairer::can_go_on(Dataset& dataset, Rank rank) const {
 }
 
 Protection Repairer::goal_for(const Placement& placement) const {
-  const Index least =
-      settled_at_ > cluster_.now ? 0 : std::max(kFullProtection.workers, best_.workers);
-  return {std::max(depth_of(placement), least), best_.rack};
+  if (settled_at_ > cluster_.now) return up_to_one_rack({depth_of(placement), best_.racks});
+  return strongest(best_, {std::max(depth_of(placement), kFullProtection.workers)});
 }
 
 bool Repairer::rebuild(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings) {

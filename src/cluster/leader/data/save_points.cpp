@@ -15,7 +15,7 @@ Protection protection_of(const Cluster& cluster, const Job& job, const SavePoint
                          std::span<const StorageNode> nodes) {
   if (!point.save && !job.spec().start) return best_protection(nodes, size_of(cluster));
   const Dataset* const dataset = dataset_of(cluster, job, point);
-  return dataset != nullptr ? protection_on(dataset->next, nodes) : Protection{-1, false};
+  return dataset != nullptr ? protection_on(dataset->next, nodes) : Protection{-1, 0};
 }
 
 bool is_unreadable(const Dataset& dataset) {

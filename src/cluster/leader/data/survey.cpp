@@ -39,7 +39,7 @@ Survey survey_of(const Cluster& cluster, Dataset& dataset, std::span<const NodeN
   for (const NodeName& node : away)
     for (const Rank rank : dataset.nodes.shards_on(node)) survey.troubled.insert(rank);
 
-  std::optional<Survival> of_rest;
+  std::optional<Protection> of_rest;
   std::vector<Placement> presumed, checked, intact;
   for (std::size_t place = 0; place < shards.size(); ++place) {
     const ShardRecord& shard = shards[place];
@@ -66,8 +66,8 @@ Survey survey_of(const Cluster& cluster, Dataset& dataset, std::span<const NodeN
 
   const std::vector<StorageNode> up = up_among(cluster, presumed);
   const auto with_rest = [&](const std::vector<Placement>& these) {
-    if (these.empty()) return of_rest.value_or(Survival{});
-    const Survival own = protection_of(these, up);
+    if (these.empty()) return of_rest.value_or(Protection{});
+    const Protection own = protection_of(these, up);
     return weakest(own, of_rest.value_or(own));
   };
   survey.shown = with_rest(checked);

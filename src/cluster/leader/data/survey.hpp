@@ -8,7 +8,7 @@ namespace millrace::leader {
 
 struct Survey {
   std::set<Rank> troubled;  // those shards
-  Survival shown;           // by the copies that count, on workers that are not down
+  Protection shown;         // by the copies that count, on workers that are not down
   Protection of_intact;     // the least over the shards that are intact
 };
 

@@ -313,7 +313,10 @@ Protection best_protection(std::span<const StorageNode> nodes, Index cluster_siz
   const auto owner = std::ranges::max_element(
       nodes, {}, [&](const StorageNode& node) { return sizes[node.rack]; });
   if (owner == nodes.end()) return {};
-  return protection_of(place_shards({&owner->name, 1}, nodes, {}, cluster_size), nodes);
+  Protection best = protection_of(place_shards({&owner->name, 1}, nodes, {}, cluster_size), nodes);
+  if (best.racks > 1 && sizes[owner->rack] > 1)
+    best.racks = racks_for_any_owner(nodes, cluster_size);
+  return best;
 }
 
 void add_addresses(const Cluster& cluster, const Placement& placement, Directory& directory) {

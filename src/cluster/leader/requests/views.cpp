@@ -87,7 +87,7 @@ Json summary_view(const Job& job) {
   return view;
 }
 
-Json protection_view(const Survival& protection) {
+Json protection_view(const Protection& protection) {
   const Index count = protection.workers;
   std::string text = count < 0    ? "cannot be made whole from the machines that are up"
                      : count == 0 ? "does not survive the loss of a worker's disk"
@@ -95,8 +95,10 @@ Json protection_view(const Survival& protection) {
                                   : fmt::format("survives the loss of any {} workers", count);
   if (protection.racks == 1) text += ", or of any one rack";
   if (protection.racks > 1) text += fmt::format(", or of any {} racks", protection.racks);
-  return {
-      {"workers", count}, {"rack", protection.rack}, {"racks", protection.racks}, {"text", text}};
+  return {{"workers", count},
+          {"rack", protection.racks > 0},
+          {"racks", protection.racks},
+          {"text", text}};
 }
 
 // The built-in start is itself nearly laminar, so a flow is given time to break down.
@@ -166,7 +168,7 @@ std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
 }
 
 // The least over all that the job keeps, since older datasets can be rebuilt later than its save.
-std::optional<Survival> weakest_protection(const Cluster& cluster, const Job& job) {
+std::optional<Protection> weakest_protection(const Cluster& cluster, const Job& job) {
   const std::optional<DatasetId>& latest = beginning(*job.durable);
   if (!latest) return std::nullopt;
   std::vector<DatasetId> ids = kept_datasets(cluster, job.id, DatasetKind::save);
@@ -174,7 +176,7 @@ std::optional<Survival> weakest_protection(const Cluster& cluster, const Job& jo
     ids.push_back(id);
   ids.push_back(*latest);
   constexpr Index kAny = std::numeric_limits<Index>::max();
-  Survival weakest{{kAny, true}, kAny};
+  Protection weakest{kAny, kAny};
   for (const DatasetId& id : ids) {
     const Dataset* const dataset = find(cluster.datasets, id);
     if (dataset == nullptr || !dataset->protection) return std::nullopt;
@@ -238,7 +240,7 @@ Json status_view(const Cluster& cluster, const Job& job, Detail detail) {
   const auto& [spec, attempt, progress] = *job.durable;
   Json view = summary_view(job);
   add_save(cluster, progress, view);
-  const std::optional<Survival> protection = weakest_protection(cluster, job);
+  const std::optional<Protection> protection = weakest_protection(cluster, job);
   view["protection"] = protection ? protection_view(*protection) : Json();
   view["kept"] = kept_view(cluster, job);
   view["kept_trouble"] = kept_trouble(cluster, job);

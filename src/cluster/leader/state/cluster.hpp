@@ -295,8 +295,8 @@ struct Dataset {
   std::set<Rank> moved;  // the shards that `next` may place otherwise than the durable manifest
   // What each shard of the durable manifest survives while all its copies count. Nothing for one
   // that lacks a listed worker in some place. It is empty until the repairer needs it.
-  std::vector<std::optional<Survival>> protection_if_whole;
-  std::optional<Survival> protection;
+  std::vector<std::optional<Protection>> protection_if_whole;
+  std::optional<Protection> protection;
   std::map<Rank, std::pair<NodeName, Index>> repairs;  // the worker and the repair's id
   bool mended = false;  // `next` has repairs that are waiting to be written together
   double inspect_at = 0;
