@@ -71,7 +71,7 @@ BUGS = [
     ("a fallback goes before the output is safe", "fallback.cpp",
      "needed = output_;", "needed;"),
     ("room is made on a disk that a lost rack would leave", "cover.cpp",
-     "fatal_racks_.size() == fatal_racks_.count(rack_of(worker))", "true"),
+     "fatal_racks_->contains(rack_of(worker))", "true"),
     ("room is made on a disk that lost workers would leave", "cover.cpp",
      "(!whole_on_ || whole_on_->contains(worker.name()))", "true"),
     ("room is made at the cost of a branch", "fallback.cpp",
