@@ -38,6 +38,7 @@ TEST(Bursts, NoiseDoesNotGrowWhereVCrossesSeveralCells) {
 
 TEST(Bursts, NoiseDoesNotGrowWhereWCrossesACellToo) {
   EXPECT_LT(error_of_rolls(112, 1e-3, Scheme::rk3_one_solve), 0.005);
+  EXPECT_LT(error_of_rolls(112, 1e-3, kMixed), 0.005);
 }
 
 TEST(Bursts, ADivergenceShortensTheStepOnlyIfItIsWidespreadOrLastingOrHuge) {
