@@ -1,5 +1,6 @@
 // Lost saves and output are computed again, bit for bit, while the record of their job stays as it
 // is.
+#include "leader/failing_repairs.hpp"
 #include "leader/weak_saves.hpp"
 
 namespace millrace::model {
@@ -391,6 +392,120 @@ TEST_P(WeakSavesEitherWay, APausedJobSaysThatItsRebuildLacksRoomAndMakesItOnceTh
   world_.run_for(400);
   EXPECT_EQ(status()["reason"], "paused on request");
   EXPECT_EQ(protection(), 3);
+}
+
+TEST_F(WeakSaves, ARebuildThatWaitsForWorkersFollowsAResizeOfItsJob) {
+  Case settings = small_case(3, kEndless);
+  settings.resources.min_workers = 3;
+  start(settings);
+  stop_others(3);
+  world_.run_for(30);
+  for (const Index number : {0, 1, 2}) world_.crash(world_.machine(number));
+  start_others(3);
+  world_.run_for(5);
+  world_.ask("drain", "w0005");
+  world_.run_for(60);
+  ASSERT_TRUE(has_rebuild());
+  ASSERT_EQ(rebuild_attempts(), 0);
+  ASSERT_EQ(world_.ask("resize", job_, {{"workers", 2}, {"min_workers", 2}}).status, 200);
+  await_a_new_save(150);
+}
+
+TEST_P(WeakSavesEitherWay, AJobThatStartsBetweenALossAndItsRebuildMakesWayForThat) {
+  save_alone();
+  if (GetParam()) pause();
+  for (auto& [name, machine] : world_.machines.all) world_.crash(machine);
+  world_.machines.wipe(world_.machine(0));
+  start_others(0);
+  world_.run_for(2);
+  Case settings = small_case(6, kEndless);
+  settings.resources.min_workers = 6;
+  const JobId later = world_.submit(settings, "bo");
+  world_.run_until(later, "running", 10);
+  world_.replace_leader(1);
+  await_rebuild();
+  world_.run_until([&] { return protection() == 3; }, 100);
+  if (GetParam())
+    world_.run_until(later, "running", 30);
+  else
+    await_a_new_save(60);
+}
+
+TEST_F(WeakSaves, AJobThatIsExtendedWhileItsLastSaveIsLostGoesOnOnceThatIsBack) {
+  finish_alone(small_case(1, 100));
+  swap_own_build_for_a_new_one();
+  world_.run_until(job_, "paused", 300);
+  ASSERT_EQ(world_.ask("extend", job_, {{"steps", 120}}).status, 200);
+  world_.machines.start(world_.machine(0));
+  world_.run_until([&] { return saved() == 120; }, 60);
+}
+
+TEST_F(WeakSaves, ARebuildThatOnlyWaitsItsTurnAdvisesNoBranch) {
+  save_alone();
+  pause();
+  fail_repairs(world_, progress_of(world_.store, job_)->save);
+  start_others();
+  world_.run_for(5);
+  Case settings = small_case(6, kEndless);
+  settings.resources.min_workers = 5;
+  world_.run_until(world_.submit(settings, "bo"), "running", 30);
+  lose_own_disk();
+  world_.run_for(60);
+  EXPECT_THAT(warnings(), HasSubstr("which has no workers now"));
+  EXPECT_THAT(warnings(), testing::Not(HasSubstr("to branch")));
+}
+
+TEST_F(WeakSaves, APauseHoldsNoWorkerBackFromTheRebuildThatItWaitsFor) {
+  save_alone();
+  world_.run_until([&] { return world_.seen[job_].step > saved() + 3; }, 10);
+  swap_own_disk_for_others();
+  world_.run_for(12);
+  ASSERT_EQ(rebuild_attempts(), 0);
+  for (Index number = 2; number < 6; ++number)
+    world_.ask("drain", world_.machine(number).info.name);
+  world_.ask("pause", job_);
+  world_.run_until([&] { return saved() == world_.seen[job_].step; }, 150);
+}
+
+TEST_F(WeakSaves, ARebuildBesideItsJobHoldsUpNoHeadAndStartsOnTheJobsMinimum) {
+  world_.machines.add("other");
+  for (Index number = 0; number < 6; ++number) world_.machine(number).info.rack = "own";
+  world_.run_for(5);
+  world_.crash(world_.machine(6));
+  Case settings = with_output(kEndless, 4);
+  settings.resources.min_workers = 4;
+  start(settings);
+  world_.run_until([&] { return saved() > 80; }, 60);
+  lose_copies(DatasetKind::save, Step(70));
+  world_.run_until([&] { return has_rebuild(); }, 200);
+  const JobId first = world_.submit(small_case(1, kEndless));
+  world_.run_until(first, "running", 10);
+  const JobId head = world_.submit(small_case(2, kEndless));
+  world_.run_until(world_.submit(small_case(1, kEndless)), "running", 10);
+  world_.ask("cancel", first);
+  world_.run_until(head, "running", 20);
+
+  world_.ask("cancel", head);
+  world_.ask("resize", job_, {{"workers", 4}, {"min_workers", 2}});
+  await_rebuild();
+}
+
+TEST_F(WeakSaves, AParentCannotBeDeletedWhileItsBranchReliesOnItsFallback) {
+  finish_alone(small_case(1, 100));
+  const JobId parent = turn_to_branch(small_case(1, 10));
+  world_.run_until(job_, "finished", 60);
+  ASSERT_EQ(world_.ask("delete", parent).status, 400);
+  start_others();
+  world_.run_for(30);
+  EXPECT_EQ(world_.ask("delete", parent).status, 200);
+}
+
+TEST_F(WeakSaves, StatusWarnsOfAFirstSaveThatIsWeak) {
+  world_.run_for(5);
+  stop_others();
+  job_ = world_.submit(small_case(1, 10));
+  world_.run_until(job_, "finished", 60);
+  EXPECT_THAT(warnings(), HasSubstr("not all fully protected, so its start is kept"));
 }
 
 TEST_F(WeakSaves, ARebuildOutlastsLossesAndARestartOfAllWorkers) {

@@ -5,6 +5,7 @@
 #include "cluster/leader/crews/shown_steps.hpp"
 #include "cluster/leader/crews/staffing.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/losses.hpp"
@@ -32,9 +33,11 @@ void enqueue(Cluster& cluster, Job& job, const std::string& cause) {
   job.setbacks = job.fruitless = 0;
   job.retry_at = kLongAgo;
   become(cluster, job, job.life().with_goal(Goal::run));
-  if (!job.run) job.progress().ticket.asked = cluster.date;
+  const bool is_out_of_turn = job.run && job.next.attempt->is_for_a_pause;
+  if (!job.run || is_out_of_turn) job.progress().ticket.asked = cluster.date;
   job.progress().cause = cause;
   become(cluster, job, job.run ? job.life().explained("") : Life());
+  if (is_out_of_turn) stop_at_save(cluster, job, Stop::yield, cause);
 }
 
 void pause(Cluster& cluster, Job& job, const Request& request) {
@@ -74,6 +77,12 @@ void cancel(Cluster& cluster, Job& job, const Request& request) {
 void erase(Cluster& cluster, Job& job, const Request& request) {
   if (job.life().is_active() || job.life().is_pausing() || !job.has_let_go())
     fail<BadInput>("job {} has not stopped; cancel it first", job.id);
+  if (const std::optional<JobId> branch = relies_on_fallbacks_of(cluster, job))
+    fail<BadInput>(
+        "job {1} starts from a save of job {0} that is not fully protected, and only job {0} could "
+        "compute that again; bring back or remove the workers that are away, or delete job {1} "
+        "first",
+        job.id, *branch);
   add_mark(cluster.ledger.deletions, mark_by_id(request));
   add_mark(cluster.ledger.submissions, job.spec().request_mark);
   give_up_lost(cluster, job.id, [](const DatasetId&) { return true; });
@@ -154,8 +163,10 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
       after.time.reached(last.step - 1, last.time - last.dt))
     fail<BadInput>("job {} is already past that end, at step {} and time {:.6g}", job.id, last.step,
                    last.time);
-  if (after.time != before.time && job.life().is(Phase::finished))
-    require_place_in_queue(cluster, spec.user);
+  // One that has finished is halted while its last save is lost.
+  const bool had_finished =
+      job.life().is(Phase::finished) || (job.life().is(Phase::halted) && is_complete(cluster, job));
+  if (after.time != before.time && had_finished) require_place_in_queue(cluster, spec.user);
   if (after.resources != before.resources) {
     if (after.resources.workers || after.resources.layout)
       spec.wanted = wanted_workers(after, spec.wanted);
@@ -187,11 +198,12 @@ void change(Cluster& cluster, Job& job, JobSpec spec) {
 
   if (job.run) {
     const Index ranks = std::ssize(job.members());
-    if (solver_must_know || ranks > job.spec().wanted || ranks < job.spec().fewest)
+    if (solver_must_know || ranks > job.spec().wanted ||
+        job.next.attempt->machines() < job.spec().fewest)
       stop_at_save(cluster, job, Stop::restart, "its settings were changed");
   } else if (is_complete(cluster, job)) {
     halt(cluster, job, Phase::finished, reason_for_finish(job));
-  } else if (job.life().is(Phase::finished)) {
+  } else if (had_finished) {
     enqueue(cluster, job, "it was extended");
   }
 }
@@ -240,6 +252,10 @@ void resize(Cluster& cluster, Job& job, const Request& request) {
     fail<BadInput>("min_workers must be from 1 to workers, which is {}", workers);
   JobSpec spec = job.spec();
   override_workers(spec.settings, workers);
+  if (spec.settings.resources.layout && fewest.value_or(workers) != workers)
+    fail<BadInput>(
+        "min_workers has no effect with a layout, since a pinned job never shrinks; first remove "
+        "resources.layout with `millrace amend`");
   if (fewest) spec.settings.resources.min_workers = fewest;
   change(cluster, job, std::move(spec));
 }
