@@ -5,7 +5,7 @@
     step_error.py --twins FILE... [--ages FIRST END]
 
 Prints, for each quantity, how far the longer step is from the shorter, in per cent and with its
-standard error, at a few heights and at the worst. The two halves of the channel are averaged.
+standard error, at a few heights and at the worst. A closed channel's two halves are averaged.
 
 With --step, the difference of two ensembles is scaled to the error of a step of so many viscous
 units, as the cube of the step. That holds only if all three have the same weights. With --alike,
@@ -36,6 +36,8 @@ def batches_of(paths: list[str], span: float) -> tuple[dict[str, Any], Batches]:
     for path in paths:
         with open(path, encoding="utf-8") as lines:
             grid, *windows = (json.loads(line) for line in lines)
+        for window in windows:
+            window["open"] = window.get("twin", {})["open"] = grid["y_faces"][-1] < 1
         count = max(int(sum(window["span"] for window in windows) / span), 1)
         cuts = ([n for n, window in enumerate(windows) if window.get("age") == 0]
                 or [n * len(windows) // count for n in range(count) if windows])
@@ -69,6 +71,8 @@ def of_ensembles(longer: Array, shorter: Array, alike: Array) -> tuple[Array, Ar
 def folded(window: dict[str, Any], name: str) -> Array:
     profile = np.reshape(window["moments"], (-1, 16))[:, COLUMNS[name]]
     profile = profile[1:] if name in ON_FACES else profile
+    if window["open"]:
+        return np.array(profile)
     return np.array((profile + profile[::-1])[:(len(profile) + 1) // 2] / 2)
 
 
