@@ -82,6 +82,8 @@ constexpr double kSidesInHeight = 4;
 // A step that ends this far past the default's limits is taken again.
 constexpr double kMostOvershoot = 1.4;
 constexpr double kMostDivergenceOfAll = 1.5;
+// A lone vortex can blow up from about 13 (journal/thin-cells.md).
+constexpr double kMostLoneDivergence = 12;
 
 // Of the speeds that a developed flow holds: every one from the walls' to a little over the bulk's.
 double crossing_rate(const Case& settings, double reach) {
@@ -264,7 +266,8 @@ bool StepSize::accepts(Peaks peaks, double step) const {
   return fixed_ ||
          (step * peaks.speed < kMostOvershoot * kDefaultCfl &&
           step * peaks.broad_lag < kMostOvershoot * kMostLag &&
-          step * grid_noise(peaks) < kMostDivergenceOfAll && step * peaks.drag < 2 * kMostDrag);
+          step * grid_noise(peaks) < kMostDivergenceOfAll &&
+          step * peaks.divergence < kMostLoneDivergence && step * peaks.drag < 2 * kMostDrag);
 }
 
 bool StepSize::is_runaway(double speed) const {

@@ -56,5 +56,15 @@ TEST(Bursts, ADivergenceShortensTheStepOnlyIfItIsWidespreadOrLastingOrHuge) {
   EXPECT_FALSE(rule.accepts(peaks(30, 0.002), step));
 }
 
+// Lone vortices blow up from about 13 (journal/thin-cells.md).
+TEST(Bursts, AStepIsTakenAgainBeforeALoneVortexCanBlowUp) {
+  const StepSize rule(channel({4, 2, 64, 64, tanh_faces(64, 2)}, 1e-4));
+  const double step = rule.longest() / 2;
+  EXPECT_TRUE(rule.accepts({.divergence = 11 / step}, step));
+  EXPECT_FALSE(rule.accepts({.divergence = 13 / step}, step));
+  // 0.4.0 kept such steps, and those that it showed are judged at half their size.
+  EXPECT_TRUE(rule.accepts({.divergence = 23.9 / step}, step / 2));
+}
+
 }  // namespace
 }  // namespace millrace
