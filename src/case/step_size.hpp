@@ -64,9 +64,12 @@ struct Peaks {
   // About the most that the last step can have made or lost of the kinetic energy in error. It is
   // a sum of squares, which round-off hardly moves. The energy's residual would magnify that.
   double false_energy = 0;
+  // What the guess of the pressure can have made, with each plane weighted by its squared mean
+  // shear.
+  double sheared_false_energy = 0;
   // Errors that steps were seen to make, each as a part of the physical loss and over the cube of
   // its step. So they hold for a step of any size, and may be a few steps old.
-  double energy_error = 0;  // of the kinetic energy
+  double energy_error = 0;  // of the kinetic energy, in the whole flow or at the walls
   double scalar_error = 0;  // of a scalar's variance, in any plane
 };
 

@@ -19,6 +19,15 @@ constexpr double kExcusedOfMeans = 1e-10;
 // changes of the step, so a rule that followed it at once would swing, and magnify round-off.
 constexpr double kWeightOfLastError = 0.25;
 constexpr double kWeightOfLastSeepage = 0.1;
+// The small scales at a wall hold little energy, so an error there counts far more than in the
+// whole flow. This weight keeps their gradients within about 2%
+// (journal/bugs/step-too-long-at-the-wall.md).
+constexpr double kWeightOfWalls = 150;
+// A turbulent wall's mean shear is at least this many times the flow's rms fluctuating gradient. A
+// weaker shear makes no layer of its own, and counts less.
+constexpr double kShearOfWallLayer = 5;
+// In wall units. A higher cell holds none of those scales, so it too counts less.
+constexpr double kHighestResolvingCell = 5;
 // Bursts overturn: in turbulence v has a tenth of the fluctuations' energy or more. Its share is
 // far lower in jets and streaks, which stay where they are, even if they have bred grid noise.
 constexpr double kShareOfVInBursts = 0.02;
@@ -44,6 +53,20 @@ double share_of_loss(const Case& settings, double error, double dt, const Measur
   const double loss =
       dt * std::max(measures.dissipation, work) + excused / most_energy_error(settings);
   return loss > 0 ? error / loss : 0;
+}
+
+// Likewise in the layers of strong mean shear at the walls. The error of their gradients goes only
+// as the square of the step, and is raised here to go as its cube.
+double share_at_walls(const Case& settings, const Peaks& peaks, double dt,
+                      const Measures& measures) {
+  const double shear = std::max(peaks.shear, kShearOfWallLayer * measures.eddy_gradient);
+  const double scale = dt * shear * shear * shear;
+  if (!(scale > 0)) return 0;
+  const double unit = thinnest_cell(settings.grid) / kHighestResolvingCell;
+  const double resolved = std::min(settings.flow.viscosity / (shear * unit * unit), 1.0);
+  const double error = resolved * kWeightOfWalls *
+                       share_of_loss(settings, peaks.sheared_false_energy / scale, dt, measures);
+  return error * std::sqrt(error);
 }
 
 double lasting_share(const Measures& measures) {
@@ -118,7 +141,9 @@ Row History::record_measures(const Measures& measures, const Case& settings, con
           measures.dissipation,
           gain - (power - (new_loss + loss) / 2)};
   if (dt > 0) {
-    const double last = share_of_loss(settings, peaks.false_energy, dt, measures) / (dt * dt * dt);
+    const double last = std::max(share_of_loss(settings, peaks.false_energy, dt, measures),
+                                 share_at_walls(settings, peaks, dt, measures)) /
+                        (dt * dt * dt);
     energy_error += kWeightOfLastError * (last - energy_error);
   }
   if (relief_of(settings).exists()) {

@@ -22,6 +22,7 @@ enum JobValue {
   kPullZ,
   kBendOfVelocity,
   kBendOfPressure,
+  kShearedBendOfPressure,
   kSquaredDivergence,
   kSignal,
   kCornerPressure,
@@ -59,6 +60,13 @@ constexpr double kFaintInFloat = 1e-34;
 // of the pressure gives it up to this part of the pressure's (journal/stable-step.md).
 constexpr double kLossOfBend = 1.0 / 24;
 constexpr double kGainOfPressure = 1;
+
+// Only between planes, so that none exceeds Peaks::shear.
+double mean_shear_in(const Grid& grid, const MeanFlow& means, Index j) {
+  const Index below = std::max<Index>(j - 1, 0), above = std::min(j + 1, grid.ny() - 1);
+  if (above == below) return 0;
+  return (means.at(above) - means.at(below)).magnitude() / (grid.y(above) - grid.y(below));
+}
 
 Index plane_sums_of(const Case& settings) {
   return kPlaneSums + kScalarSums * std::ssize(settings.scalars);
@@ -107,15 +115,30 @@ void Totals::start(const SweepTables& tables, int signal, double corner_pressure
                         &values_[plane_sums_ * j + kPlaneSums + kScalarSums * scalar.number]);
     }
     const CellBends bends = tables.measures_bends(j) ? tables.bends.total(j) : CellBends{};
+    const double shear = mean_shear_in(block_.grid, tables.means[0], j);
     const CellWork work =
         sweep.measures && tables.measures_work() ? tables.work.total(j) : CellWork{};
-    std::ranges::copy(
-        std::array{first.departure, first.squared_departure, first.squared_gradient,
-                   first.squared_v, work.of_forces, work.of_walls, work.pull.u, work.pull.w,
-                   bends.of_velocity, bends.of_pressure, last.squared_divergence, 0.0, 0.0,
-                   first.largest_divergence, last.largest_divergence, last.largest_speed,
-                   last.largest_lag, first.largest_squared_gradient, work.seepage},
-        &plane_values_[kJobValues * j]);
+    std::ranges::copy(std::array{first.departure,
+                                 first.squared_departure,
+                                 first.squared_gradient,
+                                 first.squared_v,
+                                 work.of_forces,
+                                 work.of_walls,
+                                 work.pull.u,
+                                 work.pull.w,
+                                 bends.of_velocity,
+                                 bends.of_pressure,
+                                 shear * shear * bends.of_pressure,
+                                 last.squared_divergence,
+                                 0.0,
+                                 0.0,
+                                 first.largest_divergence,
+                                 last.largest_divergence,
+                                 last.largest_speed,
+                                 last.largest_lag,
+                                 first.largest_squared_gradient,
+                                 work.seepage},
+                      &plane_values_[kJobValues * j]);
   });
   double* job = this->job();
   std::fill_n(job, kJobValues, 0.0);
@@ -143,11 +166,14 @@ const SweepTotals& Totals::finish(const SweepTables& tables) {
   if (sweep.delivers) finish_planes(tables);
   if (!sweep.stages.empty() && sweep.stages.back().has_older()) {
     totals_.peaks.scalar_error = worst_scalar_error(sweep.stages.back().dt);
+    const auto mean_of = [&](double bends) {
+      return static_cast<double>(tables.bend_stride) * bends /
+             (height_of(block_.grid) * static_cast<double>(block_.grid.nx * block_.grid.nz));
+    };
     // The loss and the gain have opposite signs, so the larger bounds what is left of the two.
-    totals_.peaks.false_energy =
-        static_cast<double>(tables.bend_stride) *
-        std::max(kLossOfBend * job[kBendOfVelocity], kGainOfPressure * job[kBendOfPressure]) /
-        (height_of(block_.grid) * static_cast<double>(block_.grid.nx * block_.grid.nz));
+    totals_.peaks.false_energy = mean_of(
+        std::max(kLossOfBend * job[kBendOfVelocity], kGainOfPressure * job[kBendOfPressure]));
+    totals_.peaks.sheared_false_energy = mean_of(kGainOfPressure * job[kShearedBendOfPressure]);
   }
   return totals_;
 }

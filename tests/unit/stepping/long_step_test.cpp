@@ -111,6 +111,13 @@ double roughness_in_x(Outcome& outcome, const std::string& name, Index j) {
   return std::sqrt(sum);
 }
 
+// Takes each step of a run in three parts.
+Outcome twin_of(const Case& settings, const Outcome& run, Outcome& start) {
+  Plan finely{.scheme = kMixed, .steps = 3 * std::ssize(run.rows), .saved = &start};
+  for (const Row& row : run.rows) finely.sizes.insert(finely.sizes.end(), 3, row.dt / 3);
+  return simulate(settings, finely);
+}
+
 // The first cells are a sixth of a wall unit high, so that the band is stiff.
 TEST(LongStep, KeepsTheGradientsOfTurbulenceAndOfItsScalar) {
   const Case settings = case_of("size = [2.4, 2, 1]\ncells = [64, 96, 40]\nstretch = 2.8", R"(
@@ -126,13 +133,28 @@ TEST(LongStep, KeepsTheGradientsOfTurbulenceAndOfItsScalar) {
   Outcome start = simulate(settings, {kMixed, 200});
   Outcome run = simulate(settings, {.scheme = kMixed, .steps = 100, .saved = &start});
   EXPECT_GT(run.rows.back().dt, 1.25 * decode_history(run.scalars).history.accurate.plain);
-  Plan finely{.scheme = kMixed, .steps = 300, .saved = &start};
-  for (const Row& row : run.rows) finely.sizes.insert(finely.sizes.end(), 3, row.dt / 3);
-  Outcome truth = simulate(settings, finely);
+  Outcome truth = twin_of(settings, run, start);
   for (const char* name : {"u", "v", "w", "scalar_s"})
     for (const Index j : {1, 4, 12, 24, 48, 72, 84, 92, 95})
       EXPECT_NEAR(roughness_in_x(run, name, j) / roughness_in_x(truth, name, j), 1, 0.01)
           << name << " in plane " << j;
+}
+
+// The box is wide enough for large eddies, which soon drive violent bursts at the wall.
+TEST(LongStep, KeepsTheWallsGradientsFromTheFirstStepOfASyntheticStart) {
+  const Case settings =
+      case_of("size = [0.9, 1, 0.602]\ncells = [96, 64, 120]\nstretch = 3.2",
+              "[walls]\ntop = 'free-slip'\n[flow]\nre_bulk = 20000\n[initial]\nkind = 'synthetic'");
+  Outcome run = simulate(settings, {kMixed, 0}), truth = simulate(settings, {kMixed, 0});
+  for (const double time : {0.001, 0.4, 0.55}) {
+    run = simulate(settings,
+                   {.scheme = kMixed, .steps = kMostSteps, .saved = &run, .end_time = time});
+    truth = twin_of(settings, run, truth);
+    for (const char* name : {"u", "v", "w"})
+      for (const Index j : {1, 3, 8, 16})
+        EXPECT_NEAR(roughness_in_x(run, name, j) / roughness_in_x(truth, name, j), 1, 0.02)
+            << name << " in plane " << j << " at time " << time;
+  }
 }
 
 }  // namespace
