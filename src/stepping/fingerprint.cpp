@@ -1,5 +1,6 @@
 #include "stepping/fingerprint.hpp"
 
+#include "case/case_file.hpp"
 #include "stepping/simulation.hpp"
 
 namespace millrace::inline stepping {
@@ -12,6 +13,13 @@ Case tiny_case() {
   settings.flow = {0.02, 1.0, std::nullopt, 1.0, 0.1, 0.8};
   return settings;
 }
+
+// Solid ground, and a table with a corner inside the first step.
+constexpr std::string_view kGustOverGround = R"(
+  grid = {size = [4, 2, 2], cells = [16, 16, 8], stretch = 0}
+  flow = {viscosity = 0.02, pressure_gradient = [[0, 0.1], [0.003, 0.2], [1, 0.1]]}
+  surface = {shape = "cubes", height = 0.5, spacing = 2}
+  time = {steps = 2, dt = 0.005})";
 
 template <class Real>
 std::uint64_t hash_of_cells(const BasicView<Real>& field, std::uint64_t hash) {
@@ -59,6 +67,8 @@ std::vector<FingerprintRun> fingerprint_runs() {
   add(forced, 1, 1);
   forced.solver.precision = Precision::mixed;
   add(forced, 3, 2);
+
+  add(parse_case(kGustOverGround, "the fingerprint"), 1, 1);
 
   // The pressure has other kernels for a block that is cut one way or not at all. With this nz a
   // lone block folds its highest wavenumber, and this nx is a radix that is not unrolled.
