@@ -73,6 +73,8 @@ TEST_P(EachMethod, AScalarIsConservedToRoundOff) {
     source = 0.002
     buoyancy = 0.5
     noise = 0.5)");
+  // The limit at the walls would keep v from crossing a cell. It does not bind `rk3`.
+  if (GetParam().scheme != Scheme::rk3) settings.time.cfl = 1.75 * kDefaultCfl;
   Outcome outcome = simulate(settings, {GetParam(), 60, 2, 2});
   EXPECT_GT(largest_cfl_in_y(settings.grid, outcome.arrays, outcome.rows.back().dt),
             kExplicitCflInY);
