@@ -163,6 +163,15 @@ def test_nodes_that_are_left_out_of_a_stalled_change_end_up_with_no_working_key(
         assert secret not in machines.key(name).read_text()
 
 
+def test_a_plain_rekey_is_refused_while_a_stalled_one_leaves_out_a_node_that_is_up(machines):
+    machines.key("a").unlink()
+    (machines.key("a") / "in the way").mkdir(parents=True)
+    Api.leader(machines.cluster).post("/v1/rekey", {"generation": 1, "without": ["d"]})
+    wait_until(lambda: machines.stage("b") == 1)
+    refusal = machines.cluster.command("cluster", "rekey", status=3).stderr
+    assert "an unfinished change" in refusal and "locked out: d." in refusal
+
+
 def test_the_next_leader_leaves_out_the_same_nodes_and_an_old_key_is_then_refused(machines):
     machines.crash("d")
     machines.await_nodes()

@@ -45,11 +45,17 @@ void rekey(Client& client, bool without_absent) {
     fail<Refused>(
         "these nodes are down, and would be locked out: {}. Start them, or add --without-absent",
         first_of(absent));
+  const std::vector<std::string> left_out = progress.at("left_out");
+  if (!left_out.empty() && !without_absent)
+    fail<Refused>(
+        "an unfinished change leaves out these nodes, which would be locked out: {}. Add "
+        "--without-absent, and give them the new node.key afterwards",
+        first_of(left_out));
 
   // The key of an unfinished change may have leaked too, so another change follows that one.
   const Index wanted = progress.at("next");
-  for (const Json& name : progress.at("left_out"))
-    if (std::ranges::count(absent, name.get<std::string>()) == 0) absent.push_back(name);
+  for (const std::string& name : left_out)
+    if (std::ranges::count(absent, name) == 0) absent.push_back(name);
   double moved_at = monotonic_seconds();
   while (progress.at("generation") < wanted || !progress.at("settled")) {
     if (monotonic_seconds() - moved_at > kLongestStandstillSeconds &&
