@@ -316,7 +316,12 @@ void Peers::follow_verdict() {
   // Also once `chmod` or the like has touched it.
   if (std::exchange(has_stamped_, true) && record.stamp != 0 && !is_a_copy(site_, record)) return;
   begin_writing();  // the `store` below ends it
-  record.stamp = add_stamp(site_, record.stamp);
+  try {
+    record.stamp = add_stamp(site_, record.stamp);
+  } catch (const std::exception& error) {
+    note_failed_write(error);
+    throw;
+  }
   store(record);
   remove_stamps_but(site_, record.stamp);
 }
@@ -336,6 +341,12 @@ double Peers::begin_writing() {
   return writing_since_.emplace(monotonic_seconds());
 }
 
+void Peers::note_failed_write(const std::exception& error) {
+  const std::lock_guard lock(mutex_);
+  own_.write_failure = error.what();
+  writing_since_.reset();
+}
+
 // Durable before anybody is told, or a power cut would look like an old disk.
 void Peers::store(DiskRecord record) {
   const double began = begin_writing();
@@ -351,9 +362,7 @@ void Peers::store(DiskRecord record) {
       write_disk_record(site_, record);
     }
   } catch (const std::exception& error) {
-    lock.lock();
-    own_.write_failure = error.what();
-    writing_since_.reset();
+    note_failed_write(error);
     throw;
   }
   lock.lock();

@@ -146,6 +146,7 @@ class Peers {
   Disks disks_in_quorum() const;
   // Gives the time, from which a disk that hangs is timed.
   double begin_writing();
+  void note_failed_write(const std::exception& error);
   void store(DiskRecord record);
 
   const Site& site_;
