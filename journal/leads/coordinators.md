@@ -37,3 +37,14 @@
 | `deleters` outlasts a repair, and could add up across restores | Reproduced, and [fixed](../bugs/deleters-add-up-across-restores.md) |
 | A replaced coordinator and its successor may both stay out if one peer still resolves the name to the old machine | By reading only |
 | A word that a worker has deleted an archived dataset lapses after 3 s without a call. Over 1,200 workers call less often, so the words of all holders may never stand together | [Fixed](../bugs/word-of-a-deletion-lapses-between-heartbeats.md) |
+
+## Designs that are not built yet
+
+- **All coordinators moved at once.** No member can call another, so none can store its new address. Each could put the term and
+  index of its log's last entry in its greeting. If all answer and none is at its stored address, the greatest has every commit. It
+  goes on as a sole survivor whose others have moved, and they give way. Ages cannot choose it, for they say nothing of the last
+  commit. `test_three_that_have_moved_at_once_make_a_quorum` is expected to fail.
+- **A copy that answers for its original.** A user's folder must follow a move or a restore, which look like a copy. So a copy of a
+  local cluster would need new keys whenever the original's folder still exists.
+- **A leader cut off from under half the workers.** A follower would have to learn that it reaches more workers than the leader
+  does, so the workers that are content would have to call it too.

@@ -99,3 +99,15 @@ def test_a_replaced_one_that_returns_leaves_its_successor_alone(start_cluster, c
         nodes.kill(first)
         nodes.start(replaced)
         assert cluster.watch(job) == rows
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="etcd learns of a move only through a quorum, and none can call another")
+def test_three_that_have_moved_at_once_make_a_quorum(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        stop_once_all_have_aged(nodes)
+        for name in nodes.coordinators:
+            move(cluster, name)
+        nodes.start(*nodes.coordinators, *nodes.workers)
+        wait_until(lambda: any(status == 200 for status, _ in nodes.answers()), timeout=25)
