@@ -125,7 +125,7 @@ void move_aside(const Site& site, const Path& etcd_data) {
 }  // namespace
 
 MILLRACE_JSON(DiskRecord, owner, age, witnessed, workers, joining, doubted, doubt, spells,
-              shared_doubts, vouched_age, stamp)
+              shared_doubts, vouched_age, stamp, witnessed_vouched)
 
 std::optional<DiskRecord> read_disk_record(const Site& site) {
   const Path file = record_file(site);

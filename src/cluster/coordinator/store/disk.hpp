@@ -28,6 +28,7 @@ struct DiskRecord {
   std::map<std::string, Index> shared_doubts;  // the others' spells; empty unless it is doubted
   Index vouched_age = 0;                       // its last age at which workers stood by its records
   Index stamp = 0;                             // of the folder in which they last did
+  DiskAges witnessed_vouched;  // the greatest `vouched_age` that it has seen of each other disk
   bool operator==(const DiskRecord&) const = default;
 };
 

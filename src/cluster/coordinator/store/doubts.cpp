@@ -62,4 +62,12 @@ bool has_missed_verdict(const std::string& name, const Disks& disks) {
          });
 }
 
+bool is_outdated(const std::string& name, const Disks& disks) {
+  return std::ranges::any_of(disks, [&](const auto& other) {
+    const DiskAges& seen = other.second.witnessed_vouched;
+    return !other.second.doubted && seen.contains(name) &&
+           seen.at(name) > disks.at(name).vouched_age;
+  });
+}
+
 }  // namespace millrace::coordinator

@@ -29,4 +29,9 @@ void note_start_beside(DiskRecord& record, const Disks& others);
 // Whether the records that this disk is doubted for have since been vouched for on another.
 bool has_missed_verdict(const std::string& name, const Disks& disks);
 
+// Whether a disk that is not doubted has seen this one vouched for at a later age than it
+// remembers. Unlike its age, that does not change while a backup runs with no worker to vouch for
+// it.
+bool is_outdated(const std::string& name, const Disks& disks);
+
 }  // namespace millrace::coordinator

@@ -27,13 +27,18 @@ constexpr double kQuickeningSeconds = 2;
 // Until then, newer records that are yet to be put back may name files that these do not.
 bool is_vouched_for(const Greeting& own) { return !own.unvouched && !own.disk.doubted; }
 
-// One that was down at the verdict merely lags, unless it is to go on by itself.
-Disks disks_after_verdicts(const std::map<std::string, Greeting>& greetings) {
+// One that was down at the verdict merely lags, unless it is to go on by itself. A copy that
+// another disk shows to be outdated is doubted, just as if the workers had shown that.
+Disks disks_after_verdicts(const Site& site, const Peers& peers) {
+  std::map<std::string, Greeting> greetings = peers.answering();
+  greetings[site.own.name] = peers.own();
   Disks stored;
   for (const auto& [name, greeting] : greetings) stored[name] = greeting.disk;
   Disks disks = stored;
-  for (const auto& [name, greeting] : greetings)
+  for (const auto& [name, greeting] : greetings) {
     if (!greeting.sole_survivor && has_missed_verdict(name, stored)) disks[name].doubted = false;
+    if (greeting.is_copy && is_outdated(name, stored)) disks[name].doubted = true;
+  }
   return disks;
 }
 
@@ -150,12 +155,16 @@ Seconds EtcdMember::supervise() {
   has_been_in_a_quorum_ = has_been_in_a_quorum_ || peers_.own().ready;
   if (const auto status = process_ ? process_->exit_status() : std::nullopt)
     return note_exit(*status);
-  if (peers_.own().disk.doubted && peers_.count(&Greeting::prevails) > 0) give_way();
+  if (peers_.count(&Greeting::prevails) > 0 &&
+      disks_after_verdicts(site_, peers_).at(site_.own.name).doubted)
+    give_way();
   if (peers_.own().ready && std::filesystem::exists(survivor_file(site_))) {
     peers_.become_unvouched();
+    etcd_.require_quorum(peers_.slowness());  // `ready` outlasts a quorum by some seconds
     peers_.set_doubted();
     membership_.remove_absent_members();
     std::filesystem::remove(survivor_file(site_));
+    spdlog::warn("there is a quorum, so {} has been removed", survivor_file(site_).string());
   }
   // A survivor may lack the last commits, however long it has been running.
   const bool is_sole = std::filesystem::exists(survivor_file(site_));
@@ -334,14 +343,16 @@ bool EtcdMember::is_replaced() {
 
 // The two must never meet in etcd, where the log that has had more elections overwrites the other.
 bool EtcdMember::awaits_newer_disks() {
-  std::map<std::string, Greeting> greetings = peers_.answering();
-  greetings[site_.own.name] = peers_.own();
-  const Disks disks = disks_after_verdicts(greetings);
+  const Disks disks = disks_after_verdicts(site_, peers_);
   const DiskRecord& own = disks.at(site_.own.name);
   if (peers_.own().disk.doubted && !own.doubted) peers_.lift_doubt();
   const std::vector<std::string> newer = newer_disks(disks, site_.majority());
-  const bool have_quorum =
-      peers_.count([](const Greeting& other) { return other.ready && !other.disk.doubted; }) > 0;
+  // One that has just given way is empty, but may still say that it is ready.
+  const bool have_quorum = std::ranges::any_of(peers_.answering(), [&](const auto& other) {
+    const auto disk = disks.find(other.first);
+    return other.second.ready && has_taken_part(other) && disk != disks.end() &&
+           !disk->second.doubted;
+  });
   const bool is_newer =
       !have_quorum && has_etcd_data(site_) && std::ranges::count(newer, site_.own.name) > 0;
   const bool is_sole = std::ssize(newer) < site_.majority();
@@ -422,6 +433,10 @@ bool EtcdMember::join_survivor() {
   const auto voters = voters_for(site_, settings, listed, others);
   if (!voters || std::ranges::count(*voters, site_.own.name) == 0) return false;
   set_obstacle("this coordinator is catching up from the sole survivor");
+  // One after the other, for two etcds that start together wait for each other's version for ever.
+  // This throws until those before it answer.
+  for (auto earlier = voters->begin(); *earlier != site_.own.name; ++earlier)
+    members_known_to(site_.find(*earlier).value().etcd_peer, site_.cluster);
   peers_.take_lost_place();
   start_beside(listed);
   return true;

@@ -241,6 +241,8 @@ void Peers::grow_older() {
   Index workers = self.workers;
   for (const auto& [name, greeting] : answering()) {
     record.witnessed[name] = std::max(record.witnessed[name], greeting.disk.age);
+    Index& vouched = record.witnessed_vouched[name];
+    if (self.ready && greeting.ready) vouched = std::max(vouched, greeting.disk.vouched_age);
     workers = std::max(workers, greeting.workers);
   }
   if (workers > 0) record.workers = workers;
@@ -255,7 +257,11 @@ void Peers::begin_joining() {
                      return other.ready && (other.disk.doubted || other.sole_survivor);
                    }) > 0;
   if (record.doubted && count(&Greeting::is_copy) > 0) record.stamp = kStampOfACopy;
-  note_quorum(record, disks_in_quorum());
+  Disks quorum = disks_in_quorum();
+  note_quorum(record, quorum);
+  // It is about to have all that they have, and so is no longer outdated.
+  for (auto& [name, other] : quorum)
+    record.vouched_age = std::max(record.vouched_age, other.witnessed_vouched[site_.own.name]);
   store(std::move(record));
 }
 
