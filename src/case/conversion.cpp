@@ -220,11 +220,25 @@ void meet_place_and_walls(const Case& parent, double time, InPlane first, const 
       before.wavenumber);
 }
 
+// Near the inertial period, friction and the flow's age decide its swing under a gradient. That is
+// known only once viscosity alone has had the time to settle it.
+bool resonates_unsettled(const Case& settings, double time, double age) {
+  constexpr double kNear = 2;
+  const FlowSettings flow = driven_as_at(settings, time).flow;
+  const double ratio = std::abs(2 * flow.rotation[1]) / drives_of(settings).pulsation->frequency();
+  return !flow.bulk_velocity && ratio > 1 / kNear && ratio < kNear && flow.viscosity * age < 1;
+}
+
 void meet_pulsation(const Case& parent, double time, const Case& child, Conversion& conversion) {
   if (!share_pulsation(parent, child)) return;
   Case heir = child;  // which begins as laminar as its parent is
   if (stays_laminar(parent)) heir.initial.kind = StartKind::laminar;
-  exchange_layers(layer_of_pulsation(parent, time), layer_of_pulsation(heir, 0), child, conversion);
+  StokesLayer before = layer_of_pulsation(parent, time), after = layer_of_pulsation(heir, 0);
+  if (resonates_unsettled(parent, time, time) || resonates_unsettled(heir, 0, time)) {
+    before.amplitude = after.amplitude = 0;  // which records that the phase is not met
+    return exchange_layers(before, after, child, conversion);
+  }
+  exchange_layers(before, after, child, conversion);
   const double phase = kFullTurn * std::fmod(time / drives_of(parent).pulsation->period, 1);
   const std::complex<double> across = swing_of_bulk(parent, time)[1];
   const double stored = across.real() * portable::sin(phase) + across.imag() * portable::cos(phase);

@@ -66,7 +66,11 @@ void tell_of_place_and_phase(const Conversion& c, const Case& child, Sentences& 
   for (std::size_t n = 0; n + 1 < c.stokes_layers.size(); n += 2) {
     StokesLayer undone = c.stokes_layers[n];
     undone.amplitude = -undone.amplitude;
-    if (undone != c.stokes_layers[n + 1])
+    if (undone == c.stokes_layers[n + 1]) continue;
+    if (undone.is_pulsation && undone.amplitude == 0 && c.stokes_layers[n + 1].amplitude == 0)
+      changes.emplace_back(
+          "The pulsation's phase is not met, since its swing near the inertial period is unknown");
+    else
       changes.emplace_back(
           undone.is_pulsation
               ? "The pulsation's part of its mean profile is exchanged for that of time 0"

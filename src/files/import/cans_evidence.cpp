@@ -133,6 +133,12 @@ bool steepens_to_wall(const Grid& grid, const std::array<double, 3>& slips) {
   return slope(1) / slope(0) < kBent && exponent(1) > 0 && exponent(1) < kMostRise * exponent(0);
 }
 
+// Of the planes that lie `n` from each wall.
+double mean_of_both(const Grid& grid, const MeanOfPlane& mean, Index n, int axis,
+                    const Case& settings) {
+  return (mean(n)[axis] + mean(settings.walls.open ? n : grid.ny() - 1 - n)[axis]) / 2;
+}
+
 // A pulsation's Stokes layer may run either way. This much of it can hide below the first centre.
 double unresolved_swing(const Grid& grid, const Case& settings) {
   constexpr double kPeakOverBulk = 1.5;
@@ -162,7 +168,12 @@ Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> 
   if (!in_input && shown.is_sure) {
     const bool is_shown = std::abs(offset) > shown.miss;
     if (agrees && !is_shown) return as_expected;
-    if (!agrees && is_shown && std::abs(offset) <= kFastestFrame * range_of(grid, mean))
+    const auto slip = [&](Index n) { return mean_of_both(grid, mean, n, 0, settings) - wanted; };
+    const bool may_reach_wall =
+        settings.initial.scale.value_or(1) * std::abs(offset) <= unresolved_swing(grid, settings) ||
+        (grid.ny() >= 3 && steepens_to_wall(grid, {slip(0), slip(1), slip(2)}));
+    if (!agrees && is_shown && !may_reach_wall &&
+        std::abs(offset) <= kFastestFrame * range_of(grid, mean))
       return as_shown;
   }
   const std::string cause =
@@ -188,16 +199,15 @@ void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, const Cas
           "Add the frame's velocity to {0}; if it is meant, set initial.scale = 1",
           "uw"[axis], offset);
   };
-  // The mean of both walls', in the plane n from each, less their own.
   const auto slip = [&](Index n, int axis) {
-    return (mean(n)[axis] + mean(settings.walls.open ? n : grid.ny() - 1 - n)[axis]) / 2 -
-           mean_wall_velocity(settings)[axis] / scale;
+    return mean_of_both(grid, mean, n, axis, settings) - mean_wall_velocity(settings)[axis] / scale;
   };
   const double offset = along_x.velocity - mean_wall_velocity(settings)[0] / scale;
-  // Unless it is an Ekman layer, a coarse profile stops short of its wall, but never runs past it.
+  // A coarse profile stops short of its wall. Only an Ekman layer or a braked flow runs past it,
+  // and it takes fine cells to tell the latter from a frame.
   const bool is_unturned = settings.flow.rotation[1] == 0;
-  const bool runs_past =
-      is_unturned && offset * slip(0, 0) > 0 && slip(0, 0) * (slip(1, 0) - slip(0, 0)) < 0;
+  const bool runs_past = along_x.is_sure && is_unturned && offset * slip(0, 0) > 0 &&
+                         slip(0, 0) * (slip(1, 0) - slip(0, 0)) < 0;
   const bool stops_short =
       along_x.is_sure && std::abs(offset) > along_x.miss &&
       (grid.ny() < 3 || !steepens_to_wall(grid, {slip(0, 0), slip(1, 0), slip(2, 0)}));

@@ -112,11 +112,18 @@ struct Heading {
     if (Fields fields = fields_of(row, separators); fields.size() == names.size()) return fields;
     for (const std::string_view other : kSeparators)
       if (Fields fields = fields_of(row, other); fields.size() == names.size()) return fields;
-    // R puts each row's name first, in quotes, and gives that column no heading.
-    if (const Fields fields = fields_of(row, separators);
-        row.starts_with('"') && fields.size() == names.size() + 1)
-      return Fields(fields.begin() + 1, fields.end());
-    return std::nullopt;
+    // R puts each row's name first, in quotes, and gives that column no heading. It quotes no
+    // number, and ends no row with a separator.
+    const Fields fields = fields_of(row, separators);
+    if (!row.starts_with('"') || fields.size() != names.size() + 1 || fields.back().empty())
+      return std::nullopt;
+    Fields values(fields.begin() + 1, fields.end());
+    const auto is_quoted_number = [&](std::string_view value) {
+      return !value.empty() && row[value.data() - row.data() - 1] == '"' &&
+             !std::isnan(number_in(value).value_or(NAN));
+    };
+    if (std::ranges::any_of(values, is_quoted_number)) return std::nullopt;
+    return values;
   }
 };
 

@@ -1,0 +1,84 @@
+"""Where a start or a table can be taken in two ways, nothing is changed on a guess."""
+
+import numpy as np
+import pytest
+
+from cluster import millrace, read_summary
+from foreign_fields import final_field
+from test_cans_starts import require_no_guessed_frame, state_frame, write_cans
+from test_continued_flows import pulsed
+from test_starts import ONE_STEP
+
+OPEN = {"grid": {"size": [3.0, 1.0, 2.0], "cells": [8, 16, 8], "stretch": 1.5},
+        "walls": {"top": "free-slip"}}
+SYNTHETIC = {"kind": "synthetic"}
+
+
+def after(name):
+    return {"kind": "file", "path": f"{name}/final.h5"}
+
+
+def bulk(field, name):
+    return field[name].mean((1, 2)) @ np.diff(field["y_face"])
+
+
+def test_a_tide_at_the_inertial_period_keeps_its_phase_and_says_so(tmp_path):
+    tables = OPEN | pulsed(0.0, 0.1, 6.283, viscosity=2e-4, rotation=[0, 0.5, 0])
+    parent = final_field(tmp_path / "parent", **tables, time={"end_time": 15.7})
+    child = final_field(tmp_path / "child", **tables, initial=after("parent"), time=ONE_STEP)
+    for name in "uw":
+        assert bulk(child, name) == pytest.approx(bulk(parent, name), abs=0.01)
+    assert "phase is not met" in str(read_summary(tmp_path / "child")["conversion"])
+
+
+@pytest.mark.xfail(strict=True, reason="a flow that began from a file is taken to be turbulent")
+def test_a_second_laminar_branch_meets_the_phase(tmp_path):
+    tables = OPEN | pulsed(0.006, 0.004, 2000.0, viscosity=1e-3)
+    tables["grid"] = {"size": [30.0, 1.0, 20.0], "cells": [4, 16, 4], "stretch": 1.5}
+    first = final_field(tmp_path / "first", **tables, initial={"kind": "laminar"},
+                        time={"end_time": 4000.0})
+    final_field(tmp_path / "second", **tables, initial=after("first"), time={"end_time": 1000.0})
+    third = final_field(tmp_path / "third", **tables, initial=after("second"), time=ONE_STEP)
+    assert bulk(third, "u") == pytest.approx(bulk(first, "u"), abs=0.05)
+
+
+def test_a_braked_flow_is_no_moving_frame(start, tmp_path):
+    grid = {"size": [4.0, 2.0, 2.0], "cells": [16, 48, 16], "stretch": 1.0}
+    flow = {"viscosity": 1 / 2800, "bulk_velocity": [[0.0, 1.0], [7.0, 1.0], [8.0, 0.5]]}
+    before = final_field(tmp_path / "parent", grid=grid, flow=flow, initial=SYNTHETIC,
+                         time={"end_time": 8.0})
+    write_cans(tmp_path / "start", before)
+    state_frame(tmp_path, before)
+    begun = start(grid=grid, flow=flow | {"bulk_velocity": 0.5})
+    assert np.abs(begun["u"] - before["u"]).max() < 1e-3
+
+
+def test_a_power_law_loses_no_frame(case, tmp_path):
+    faces = np.tanh(1.8 * np.linspace(-1, 1, 129)) / np.tanh(1.8)
+    mean = 18 * (1 - np.abs(faces[1:] + faces[:-1]) / 2)**(1 / 7)
+    u = np.tile(mean[:, None, None], (1, 4, 4))
+    field = {"u": u, "v": np.zeros((129, 4, 4)), "w": 0 * u, "y_face": faces}
+    write_cans(tmp_path / "start", field)
+    grid = {"size": [4.0, 2.0, 2.0], "cells": [4, 128, 4], "stretch": 1.8}
+    require_no_guessed_frame(case, tmp_path, field, {"grid": grid, "flow": {"re_tau": 180}})
+
+
+def test_a_stokes_layer_loses_no_frame(case, tmp_path):
+    tables = {"grid": {"size": [2.0, 2.0, 1.0], "cells": [8, 48, 8], "stretch": 1.0},
+              "flow": {"re_tau": 180, "pulsation": {"amplitude": 100.0, "period": 1.0}}}
+    field = final_field(tmp_path / "parent", **tables, initial=SYNTHETIC, time={"end_time": 1.75})
+    write_cans(tmp_path / "start", field)
+    require_no_guessed_frame(case, tmp_path, field, tables)
+
+
+@pytest.mark.parametrize("row, status", [
+    ('"5","4.81","3.31",', 2), ('"5",4.81,3.31,', 2), ('"5","4.81","3.31","1"', 2),
+    ('"1",5,4.81,3.31', 0)])
+def test_a_quoted_value_is_not_taken_for_the_name_of_its_row(tmp_path, row, status):
+    final_field(tmp_path / "flow", grid={"size": [4.0, 2.0, 2.0], "cells": [8, 16, 8]},
+                flow={"re_bulk": 1000}, time={"end_time": 3.0},
+                statistics={"start_time": 0.0, "every_steps": 1})
+    (tmp_path / "table.csv").write_text(f'"y_plus","u_mean","uu"\n{row}\n')
+    done = millrace("compare", tmp_path / "flow", tmp_path / "table.csv",
+                    "--out", tmp_path / "page.html", status=status)
+    assert ("its 4 columns" in done.stderr) == (status == 2)
