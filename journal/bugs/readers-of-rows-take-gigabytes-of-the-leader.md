@@ -14,3 +14,5 @@ The budget alone left a peak of 827 MB, so the text is also written row by row.
 **Test.** `test_many_readers_of_rows_take_little_more_memory_than_a_few`.
 
 **Cost.** Beyond the budget, requests wait or are postponed.
+
+At first that test failed now and then, with peaks of 790 to 960 MB. The C library kept what each thread had freed. A coordinator now gives large blocks back, as a worker does.

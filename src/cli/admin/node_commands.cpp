@@ -109,6 +109,7 @@ std::vector<Command> node_commands() {
         {"--pause", &options->job_to_pause,
          "A job that must not go on when the whole cluster starts"}},
        [options] {
+         return_freed_blocks();
          coordinator::run_coordinator({cluster_folder(options->cluster), options->name,
                                        options->data, options->job_to_pause});
        }},
