@@ -247,3 +247,15 @@ def test_a_pack_gives_up_output_only_if_its_user_has(start_cluster, case, tmp_pa
     extend(restore(cluster, tmp_path / "backup"), job, 30)
     assert "the only copy" in cluster.command("pack", job, "--out", pack, status=2).stderr
     assert cluster.status(unpack(cluster, pack))["saved_step"] == 20
+
+
+@pytest.mark.xfail(strict=True, reason="an attempt that has left the history counts as a restore")
+def test_a_pack_is_replaced_after_a_hundred_attempts(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=1)
+    job = cluster.submit(case(time={"steps": 5}, output={"probes": [[1.0, 0.0, 1.0]]}))
+    cluster.wait_for(job)
+    cluster.command("pack", job, "--out", tmp_path / "pack")
+    cluster.command("archive", job, "--out", tmp_path / "archive")
+    for steps in range(6, 107):
+        extend(cluster, job, steps)
+    cluster.command("pack", job, "--out", tmp_path / "pack")
