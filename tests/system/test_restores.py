@@ -257,7 +257,18 @@ def test_a_backup_brings_back_a_job_whose_save_has_moved_since(start_cluster, ca
     assert (tmp_path / "after" / "final.h5").read_bytes() == field
 
 
-@pytest.mark.parametrize("one_worker", ["is up", "lost its disk", "calls a later leader"])
+def commit_seen(nodes, worker):
+    note = json.loads((nodes.data(worker) / "testimony.json").read_text())
+    return note["testimony"]["mark"]["commit"]
+
+
+def commit_without(nodes, absent, present):
+    nodes.kill(absent)
+    wait_until(lambda: commit_seen(nodes, present) > commit_seen(nodes, absent))
+
+
+@pytest.mark.parametrize("one_worker", [
+    "is up", "lost its disk", "calls a later leader", "has seen more, and calls a later leader"])
 def test_a_backup_exports_a_job_that_has_been_archived_since(
     start_cluster, case, tmp_path, one_worker
 ):
@@ -272,22 +283,34 @@ def test_a_backup_exports_a_job_that_has_been_archived_since(
         cluster.command("archive", job, "--out", tmp_path / "archive")
         wait_until(lambda: {path.name[-3:] for path in cluster.folder.glob(
             "nodes/*/storage/save-*")} == {"-40"})
+        first, last = nodes.workers
+        has_seen_more = "has seen more" in one_worker
+        if has_seen_more:
+            commit_without(nodes, first, last)
         nodes.kill(lone)
         nodes.put_back(lone, tmp_path / "backup")
-        first, last = nodes.workers
+        if one_worker == "calls a later leader":  # the last commit may have reached either alone
+            nodes.freeze(first, last)
+            first, last = sorted(nodes.workers, key=lambda name: -commit_seen(nodes, name))
+            nodes.signal(signal.SIGCONT, first)
         if one_worker != "is up":
             nodes.kill(last)
+        if has_seen_more:
+            nodes.start(first)
         if one_worker == "lost its disk":
             shutil.rmtree(nodes.data(last))
             nodes.start(last)
         nodes.start(lone)
         nodes.wait_for_refusal("older than those seen")
-        cluster.command("cluster", "accept-loss")
-        if one_worker == "calls a later leader":
+        cluster.command("cluster", "accept-loss", *["--delete-saves"] * has_seen_more)
+        if "calls a later leader" in one_worker:
             note = nodes.data(first) / "testimony.json"
             wait_until(lambda: '"era":1' in note.read_text().replace(" ", ""))
             nodes.kill(lone)
             nodes.start(lone, last)
+        if has_seen_more:
+            wait_until(lambda: f"older than those seen by {last}" in str(nodes.answers()))
+            cluster.command("cluster", "accept-loss", "--delete-saves")
         wait_until(lambda: not cluster.nodes(role="worker", state="down"))
         assert not holds_for(3, lambda: cluster.status(job)["snapshots"])
         cluster.command("export", job, "--out", tmp_path / "after", timeout=15)

@@ -53,7 +53,7 @@ void Timeline::stamp(Batch& batch) {
               .author = cluster_.author,
               .next_job = cluster_.ledger.next_job,
               .term = cluster_.term,
-              .date = std::max(written_.date + 1, static_cast<Index>(1e6 * cluster_.date)),
+              .date = std::max(written_.date + 1, date()),
               .given_up_to = given_up_to_};
   batch.records[kMarkKey] = pack(written_);
 }
@@ -67,6 +67,16 @@ bool Timeline::has_passed(const Mark& mark) const {
          mark.commit < past_.front().commit;
 }
 
+// The lost records may have gone on elsewhere, as when a restore was only a drill. So the order
+// covers the marks that had been heard. But a lost term's last commits reach only some workers, who
+// may call last, so the leader that took the order applies it to what that term had done by then.
+bool Timeline::is_given_up(const Mark& mark) const {
+  return mark.era < cluster_.era &&
+         (mark.date <= given_up_to_ || (mark.author == lost_author_ && mark.date <= ordered_at_));
+}
+
+Index Timeline::date() const { return static_cast<Index>(1e6 * cluster_.date); }
+
 Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
   if (is_listening()) heard_.insert(heartbeat.info.name);
   roll_call_.hear(heartbeat);
@@ -78,8 +88,7 @@ Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
 Timeline::Standing Timeline::take_testimony(const Heartbeat& heartbeat) {
   if (!heartbeat.testimony) return Standing::current;
   const Mark& mark = heartbeat.testimony->mark;
-  // The records that were given up may have gone on elsewhere, as when a restore was only a drill.
-  if (mark.era < cluster_.era && mark.date <= given_up_to_) {
+  if (is_given_up(mark)) {
     expect_back(cluster_, heartbeat.info);
     return Standing::abandoned;
   }
@@ -93,7 +102,7 @@ Timeline::Standing Timeline::take_testimony(const Heartbeat& heartbeat) {
   expect_back(cluster_, heartbeat.info);
   latest_era_ = std::max(latest_era_, mark.era);
   latest_job_ = std::max(latest_job_, mark.next_job);
-  latest_date_ = std::max(latest_date_, mark.date);
+  if (mark.date > latest_.date) latest_ = mark;
   const auto note = [&](const auto& id) {
     latest_attempts_[id.job] = std::max(latest_attempts_[id.job], id.attempt);
   };
@@ -159,7 +168,9 @@ bool Timeline::accept_loss() {
   if (!is_behind()) return was_waiting;
   cluster_.notes.emplace_back("the administrator has accepted the loss of the newer records");
   cluster_.era = ++latest_era_;
-  given_up_to_ = std::max({given_up_to_, latest_date_, written_.date});
+  given_up_to_ = std::max({given_up_to_, latest_.date, written_.date});
+  lost_author_ = latest_.author;
+  ordered_at_ = date();
   ahead_.clear();
   if (std::exchange(is_damaged_, false)) cluster_.touch(Singleton::roster);
   for (auto& [id, job] : cluster_.jobs) {

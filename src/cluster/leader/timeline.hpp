@@ -60,6 +60,8 @@ class Timeline {
  private:
   Standing take_testimony(const Heartbeat& heartbeat);
   bool has_passed(const Mark& mark) const;
+  bool is_given_up(const Mark& mark) const;
+  Index date() const;  // as in Mark
   void skip_job_ids();
 
   Cluster& cluster_;
@@ -75,8 +77,10 @@ class Timeline {
   Index latest_era_ = 0;  // among those
   mutable bool has_appealed_ = false;
   Index latest_job_ = 0;
-  Index latest_date_ = 0;
+  Mark latest_;            // by date
   Index given_up_to_ = 0;  // as in Mark
+  Index lost_author_ = 0;  // of the latest mark whose loss this leader has accepted
+  Index ordered_at_ = 0;   // the date on which it did
   Index skipped_to_ = 0;   // by this leader; once is enough while that id is unused
   std::map<JobId, Attempt> latest_attempts_;
   ArchivedSince archived_;

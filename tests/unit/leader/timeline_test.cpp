@@ -255,5 +255,48 @@ TEST_F(Timeline, ALossThatWasAcceptedInADrillGivesUpNothingThatTheDrillDidNotSee
   EXPECT_EQ(disks(), before);
 }
 
+// The loss is accepted before w0000 has called, which alone has seen the last commits.
+struct LateWitness : Timeline {
+  LateWitness() {
+    const Mark earlier = world.machine(0).mark;
+    world.run_for(30);
+    cut_power();
+    world.store = backup;
+    world.seen.clear();
+    for (const Index number : {1, 2, 3}) {
+      world.machine(number).mark = earlier;
+      world.machines.start(world.machine(number));
+    }
+    world.run_for(30);
+    world.ask("accept-loss", "", {{"delete_saves", true}});
+    world.run_for(5);
+  }
+  bool stops_the_cluster_again() {
+    world.machines.start(world.machine(0));
+    world.run_for(30);
+    return world.leader().complaint().has_value();
+  }
+};
+
+TEST_F(LateWitness, NeedsNoSecondOrder) {
+  EXPECT_FALSE(stops_the_cluster_again());
+  EXPECT_EQ(world.machine(0).mark.era, 1);
+}
+
+TEST_F(LateWitness, IsHeededIfTheLostRecordsHaveGoneOnSinceTheOrder) {
+  world.machine(0).mark.date = world.machine(1).mark.date + 1'000'000;
+  EXPECT_TRUE(stops_the_cluster_again());
+}
+
+TEST_F(LateWitness, IsHeededIfItHasMetALeaderThatNoOtherHas) {
+  ++world.machine(0).mark.author;
+  EXPECT_TRUE(stops_the_cluster_again());
+}
+
+TEST_F(LateWitness, IsHeededByALeaderThatDidNotTakeTheOrder) {
+  world.replace_leader(1);
+  EXPECT_TRUE(stops_the_cluster_again());
+}
+
 }  // namespace
 }  // namespace millrace::model
