@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import resource
+import select
 import shutil
 import signal
 import socket
@@ -285,7 +286,8 @@ def test_jobs_save_and_wait_while_most_coordinators_lack_room(start_cluster, sic
         cluster.wait_for("1", lambda status: status["step"] > paused["step"])
 
 
-def test_callers_cannot_take_the_descriptors_that_the_records_need(start_cluster, case):
+@pytest.mark.parametrize("ports", [(1, 0), (0, 1)], ids=["workers first", "clients first"])
+def test_callers_cannot_take_the_descriptors_that_the_records_need(start_cluster, case, ports):
     cluster = start_cluster(workers=2)
     (lone,), api = cluster.nodes(role="coordinator"), Api.leader(cluster)
     job = cluster.submit(case(time={"steps": 10**8}, checkpoint={"every_steps": 100}))
@@ -300,8 +302,13 @@ def test_callers_cannot_take_the_descriptors_that_the_records_need(start_cluster
     saved_step()
     host, port = lone["address"].split(":")
     with contextlib.ExitStack() as callers:
-        for number in range(600):  # at the ports for workers, and then for clients
-            callers.enter_context(socket.create_connection((host, int(port) + (number < 300))))
+        for offset in ports:
+            links = [callers.enter_context(socket.create_connection((host, int(port) + offset)))
+                     for _ in range(300)]
+            dropped = select.poll()
+            for link in links:
+                dropped.register(link, select.POLLRDHUP)
+            assert dropped.poll(60_000)
         before = saved_step()
         wait_until(lambda: saved_step() > before + 500, 30)
     assert "Too many open files" not in logs_of(cluster)

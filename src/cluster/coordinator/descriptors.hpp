@@ -11,8 +11,9 @@ namespace millrace::coordinator {
 // Of this process.
 Index descriptor_limit();
 Index most_worker_links();
-// Whether a client may keep this descriptor, which the kernel has just given out.
-bool can_spare(int descriptor);
+Index most_client_connections();
+// Whether a caller, at either port, may keep the descriptor that it has just been given.
+bool can_spare_a_descriptor();
 
 // For people, if a coordinator with that limit is nearly outgrown by the cluster.
 std::optional<std::string> lack_of_descriptors(Index limit, Index workers);

@@ -53,7 +53,8 @@ WorkerLinks::WorkerLinks(Descriptor listener, const Site& site, const Election& 
   backlog_.attach(network_);
   network_.accept(std::move(listener),
                   [this, tally = std::make_shared<bool>()](const std::shared_ptr<Link>& link) {
-                    if (tally.use_count() > most_worker_links()) return link->close();
+                    if (tally.use_count() > most_worker_links() || !can_spare_a_descriptor())
+                      return link->close();
                     const auto line = std::make_shared<Line>(Line{link, tally});
                     link->start({[this, line](const Bytes& frame) { on_frame(line, frame); },
                                  [this, line](const std::string& /*why*/) { on_close(line); }});

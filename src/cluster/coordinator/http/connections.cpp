@@ -11,7 +11,6 @@
 namespace millrace::coordinator {
 namespace {
 
-constexpr Index kMostConnections = 2000;
 // Connections that have given way still hold their descriptors for a moment.
 constexpr Index kMostClosing = 16;
 constexpr Index kLeastShare = 8;
@@ -75,11 +74,11 @@ Connection* Connections::first_to_give_way() {
 }
 
 void Connections::add(Descriptor socket, const Connection::Serve& serve) {
-  const bool is_full = std::ssize(all_) >= kMostConnections;
-  if (is_full || !can_spare(socket.get())) {
+  const bool is_full = std::ssize(all_) >= most_client_connections();
+  if (is_full || !can_spare_a_descriptor()) {
     Connection* const other = first_to_give_way();
     if (other == nullptr || std::ranges::count_if(all_, is_closing) >= kMostClosing) {
-      if (is_full) fail("{} are open already", kMostConnections);
+      if (is_full) fail("{} are open already", most_client_connections());
       fail("this process is near its limit on open files");
     }
     other->close();
