@@ -116,6 +116,27 @@ def test_many_readers_of_rows_take_little_more_memory_than_a_few(start_cluster, 
     assert peak_after(160) < 3 * few + 300_000
 
 
+def test_slow_readers_of_a_farms_rows_hold_up_no_export(start_cluster, case, links, tmp_path):
+    cluster = start_cluster(1)
+    farm = {"position": [0.75, 0.0, 0.75], "diameter": 1.5, "thrust_coefficient": 0.1,
+            "rows": 20, "columns": 20}
+    job = cluster.submit(case(grid={"size": [30.0, 2.0, 30.0], "cells": [80, 8, 120]},
+                              flow={"re_bulk": 100}, initial={"kind": "laminar"}, turbines=[farm],
+                              time={"steps": 750}, statistics={"every_steps": 100},
+                              checkpoint={"every_seconds": 600}))
+    cluster.wait_for(job, timeout=600)
+    path = f"/v1/jobs/{job}/rows"
+    values = 750 * len(Api.leader(cluster).get(f"{path}?limit=1")[1]["rows"][0])
+    readers = [user(cluster, f"reader-{number}") for number in range(3_000_000 // values)]
+    answers = [links(reader.send("GET", path)).getresponse() for reader in readers]
+    with ThreadPoolExecutor(1) as pool:
+        export = pool.submit(cluster.command, "export", job, "--out", tmp_path / "out")
+        while not export.done():
+            assert all(answer.read(10_000) for answer in answers)
+            time.sleep(0.1)
+    assert "Waiting" not in export.result().stderr
+
+
 def test_a_follower_relays_an_answer_with_its_type(start_cluster, case):
     cluster = start_cluster(1, coordinators=3)
     path = f"/v1/jobs/{cluster.submit(case())}/rows?relay&format=binary"

@@ -6,7 +6,9 @@
 namespace millrace::inline client {
 namespace {
 
-constexpr Index kRowsInAnAnswer = 50'000;
+// A small part of what the leader sends at once, so that it fits beside slow readers' answers.
+constexpr Index kValuesInAnAnswer = 100'000;
+constexpr Index kRowsOfUnknownWidth = 100;
 
 }  // namespace
 
@@ -23,8 +25,11 @@ RowStream::RowStream(Client& client, const std::string& job, Step first)
     : client_(client), job_(job), wanted_(std::max(first, Step(1))) {}
 
 std::span<const Row> RowStream::next(double wait_seconds) {
+  const Index limit = rows_.empty()
+                          ? kRowsOfUnknownWidth
+                          : std::max<Index>(kValuesInAnAnswer / rows_.back().columns(), 1);
   const std::string path = fmt::format("{}/rows?format=binary&columns=all&from={}&limit={}&wait={}",
-                                       job_path(job_), wanted_, kRowsInAnAnswer, wait_seconds);
+                                       job_path(job_), wanted_, limit, wait_seconds);
   const Json answer = parse_cbor(
       bytes_of(client_.send({.method = "GET", .path = path, .work_seconds = wait_seconds})));
   if (!submitted_) submitted_ = answer.at("submitted");

@@ -11,6 +11,7 @@ constexpr Index kMostBinaryRows = 100'000;
 constexpr Index kMostValuesInRows = 2'000'000;  // a farm's rows have hundreds of columns
 constexpr Index kMostUncountedValues = 2'000;
 constexpr double kLongestWaitSeconds = 30;
+constexpr double kBinaryPatienceSeconds = 3;  // the commands take 5 s of silence for a failure
 constexpr Seconds kStateInterval(0.1);
 
 // The request's body, with the meaning of its `case` added as `settings`.
@@ -155,7 +156,8 @@ HttpResponse show_rows(const Call& call) {
   }
   std::shared_ptr<void> share;
   if (values > kMostUncountedValues)
-    share = call.row_values.take(call.user, values, call.request.dismissed);
+    share = call.row_values.take(call.user, values, call.request.dismissed,
+                                 Seconds(binary ? kBinaryPatienceSeconds : kLongestWaitSeconds));
   const std::vector<Row> rows = call.leadership.rows().read(call.arguments[0], first, last);
 
   if (std::ssize(rows) < last - first + 1) await_deletion(call);
