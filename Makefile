@@ -6,7 +6,7 @@ SANITIZE ?=
 STRICT ?= OFF
 export ASAN_OPTIONS ?= detect_stack_use_after_return=1
 
-.PHONY: all demo test sanitized sanitized-part lint package clean
+.PHONY: all demo test sanitized lint package clean
 .NOTPARALLEL:
 
 # $(call configure,TESTS_ON_OR_OFF)
@@ -29,16 +29,12 @@ test:
 	cmake --build $(BUILD) -j $(JOBS) --target millrace tests
 	ctest --test-dir $(BUILD) -j $$(( $(JOBS) / 2 + 1 )) --output-on-failure --no-tests=error
 	MILLRACE=$(abspath $(BUILD))/millrace MILLRACE_SANITIZE=$(SANITIZE) \
-		$(PYTHON) -m pytest -q -n $$(( $(JOBS) / 3 + 2 )) $(if $(SANITIZE),-m "not measures_resources")
+		$(PYTHON) -m pytest -q -n $$(( $(JOBS) * 5 / 8 + 2 )) $(if $(SANITIZE),-m "not measures_resources")
 
 sanitized:
-	$(MAKE) sanitized-part BUILD=$(BUILD)-asan SANITIZE=address,undefined STRICT=OFF
-	$(MAKE) sanitized-part BUILD=$(BUILD)-tsan SANITIZE=thread STRICT=OFF
-
-sanitized-part:
 	@scripts/install_dependencies.sh build test
-	@$(call configure,ON)
-	scripts/sanitized_tests.sh $(BUILD) $(JOBS) $(SANITIZE)
+	scripts/sanitized_tests.sh $(BUILD) $(JOBS) build
+	scripts/sanitized_tests.sh $(BUILD) $(JOBS) test
 
 lint:
 	@scripts/install_dependencies.sh build test lint

@@ -4,6 +4,7 @@ import shutil
 import subprocess
 
 import pytest
+from xdist.scheduler import LoadScheduling
 
 CLONE_NEWNET = 0x40000000
 
@@ -17,9 +18,24 @@ def pytest_configure():
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
+class OneAtATime(LoadScheduling):
+    """In xdist's own batches, neighbouring tests wait for each other while processes are idle."""
+
+    def _send_tests(self, node, num):
+        # A process begins a test only once it knows its next.
+        super()._send_tests(node, max(2 - len(self.node2pending[node]), 0))
+
+
+def pytest_xdist_make_scheduler(config, log):
+    return OneAtATime(config, log)
+
+
 def pytest_collection_modifyitems(items):
-    """Neighbouring tests go to one process, and the fault campaigns in a row would end last."""
-    items.sort(key=lambda item: item.name != "test_the_promises_hold[study]")
+    """The long tests begin first, with a short one after each, so that none waits for another."""
+    long = [item for item in items if item.get_closest_marker("long")]
+    items[:] = [item for item in items if item not in long]
+    for place, item in enumerate(long):
+        items.insert(2 * place, item)
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -69,6 +69,7 @@ def play(first):
         pytest.param(FAR_FROM_A_SAVE, UNSAVED, id="unsaved"),
     ],
 )
+@pytest.mark.long
 def test_the_promises_hold(tmp_path, plans, recipes):
     study = plans is STUDIES
     plans = [plan.split() for plan in plans]

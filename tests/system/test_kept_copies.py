@@ -374,6 +374,7 @@ def test_only_the_administrator_sends_workers_to_a_place(start_cluster, case, tm
     assert results(user, done.stdout.strip(), tmp_path / "a") == results(user, job, tmp_path / "b")
 
 
+@pytest.mark.long
 def test_records_that_were_joined_in_an_outage_are_computed_again(start_cluster, case, tmp_path,
                                                                   folder):
     cluster = start_cluster(workers=2)

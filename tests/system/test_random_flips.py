@@ -14,6 +14,7 @@ TRIALS = 40
 @pytest.mark.skipif(bool(os.environ.get("MILLRACE_SANITIZE")),
                     reason="most of the memory is then the sanitizer's")
 @pytest.mark.parametrize("precision, threads", [("double", "1"), ("mixed", "1"), ("mixed", "2")])
+@pytest.mark.long
 def test_few_random_flips_change_what_leaves_the_solvers(precision, threads, tmp_path):
     case = (ROOT / "tests/faults/flips/small.toml").read_text()
     for long, short in (("steps = 110", "steps = 22"), ("[96, 64, 64]", "[96, 64, 32]"),

@@ -79,6 +79,7 @@ def test_a_worker_that_listens_on_every_address_names_its_own(start_cluster, tmp
 
 
 @pytest.mark.timeout(2400)
+@pytest.mark.long
 def test_a_job_outlives_a_shutdown_a_dead_disk_a_hung_disk_and_a_drain(
     start_cluster, case, tmp_path
 ):

@@ -166,6 +166,7 @@ def test_a_local_cluster_that_is_moved_goes_on_saving_and_can_be_stopped(
     millrace("check", cluster.up().export(job, tmp_path / "out") / "final.h5")
 
 
+@pytest.mark.long
 def test_a_run_that_failed_for_its_crashes_can_be_run_again(case, tmp_path):
     path, out = case(time={"steps": 10**9}), tmp_path / "out"
 

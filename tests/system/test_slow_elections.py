@@ -10,6 +10,7 @@ from nodes import Nodes
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="nothing else slows etcd's own writes")
+@pytest.mark.long
 def test_coordinators_that_all_start_on_slow_disks_find_a_leader(start_cluster, library, tmp_path):
     cluster = start_cluster(workers=1, coordinators=3)
     (tmp_path / "slow").write_text("999999")
