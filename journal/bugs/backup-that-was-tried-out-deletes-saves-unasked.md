@@ -11,4 +11,4 @@ The first version gave up all until the date of the order, so that a worker whic
 
 **Test.** `Timeline.ALossThatWasAcceptedInADrillGivesUpNothingThatTheDrillDidNotSee`.
 
-**Cost.** If the worker with the latest mark was off during `accept-loss`, its return [can need another](second-accept-loss-with-every-worker-up.md). Marks have more numbers, which those of 0.4.0 read as 0.
+**Cost.** If the worker with the latest mark was off during `accept-loss`, its return needs another. Marks have more numbers, which those of 0.4.0 read as 0.

@@ -7,14 +7,15 @@
 **Cause.** The fix of [the drill](backup-that-was-tried-out-deletes-saves-unasked.md) made the order cover only the marks that had been
 heard. A leader's last commit can reach one worker alone. If the order came before that worker's first call, it refuted the leader again.
 
-**Fix.** The leader that takes the order also applies it to whatever the same lost term had committed before the order.
+**Fix.** The order waits until 3 s after the first refutation, by when every running worker has called.
 
 **What lost.** A slack in time does not work, since commits can be any time apart. Recalling a worker that has nothing to delete would
-throw away the only evidence of newer records. Letting later leaders apply the order too would bring the drill's loss back, for a later
-leader may run on a copy. So a worker that was off, has seen more than any other, and first calls a later leader still stops the cluster.
+throw away the only evidence of newer records. The first fix (f916d989) let the leader apply the order to the whole lost term. A tester's
+script for another bug showed that this deletes a finished job's save on the word of one retired worker, so it was taken back.
+So a worker that was off, and has seen more than any other, still stops the cluster.
 
-**Test.** `LateWitness`, and `SplitsOfAbsentJoins`, which needs one order again, as in 0.4.0.
-The system test left it to chance which worker had seen more, and so asked now and then for what the drill's test forbids. It now has
+**Test.** `test_one_order_covers_a_worker_that_calls_a_moment_later`.
+The test that failed left it to chance which worker had seen more, and so asked now and then for what the drill's test forbids. It now has
 both cases: one order must do if the absent worker has seen no more, and a second must be asked for if it has. Both end with the old assertions.
 
-**Cost.** None.
+**Cost.** `accept-loss` can take 3 s longer.

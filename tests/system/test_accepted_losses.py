@@ -31,7 +31,7 @@ def test_an_export_waits_for_the_workers_that_are_being_recalled(
         cluster.down()
         nodes.put_back(coordinator, tmp_path / "backup")
         nodes.start(coordinator, *nodes.workers)  # on other ports
-        nodes.wait_for_refusal("older than those seen")
+        nodes.wait_for_refusal("older than those seen by worker-1 and worker-2")
 
         nodes.signal(signal.SIGSTOP, *nodes.workers)
         cluster.command("cluster", "accept-loss", "--delete-saves")

@@ -7,6 +7,7 @@ import signal
 
 import pytest
 
+from api import Api
 from cluster import holds_for, living_processes, millrace, wait_until
 from nodes import Nodes
 
@@ -316,6 +317,28 @@ def test_a_backup_exports_a_job_that_has_been_archived_since(
         cluster.command("export", job, "--out", tmp_path / "after", timeout=15)
         assert (tmp_path / "after" / "final.h5").exists()
         assert "workers have deleted its snapshot" in cluster.command("logs", job).stdout
+
+
+def test_one_order_covers_a_worker_that_calls_a_moment_later(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=2)
+    with Nodes(cluster) as nodes:
+        (lone,), (first, last) = nodes.coordinators, nodes.workers
+        nodes.kill(lone)
+        shutil.copytree(nodes.data(lone), tmp_path / "backup")
+        nodes.start(lone)
+        cluster.watch(cluster.submit(case()))
+        commit_without(nodes, first, last)
+        nodes.kill(lone)
+        nodes.freeze(last)
+        nodes.put_back(lone, tmp_path / "backup")
+        nodes.start(lone, first)
+        nodes.wait_for_refusal("older than those seen")
+        api = Api(cluster, lone)
+        order = api.send("POST", "/v1/accept-loss", {"delete_saves": True})
+        nodes.signal(signal.SIGCONT, last)
+        assert api.receive(order) == (200, {"accepted": True})
+        wait_until(lambda: not cluster.nodes(role="worker", state="down") and '"era":1' in (
+            nodes.data(last) / "testimony.json").read_text())
 
 
 def test_a_worker_with_an_empty_disk_is_no_witness_for_two_coordinators(start_cluster, case):

@@ -407,6 +407,7 @@ std::optional<std::string> Leader::complaint() const {
 }
 
 bool Leader::is_refuted() const { return state_->timeline.is_refuted(); }
+bool Leader::is_gathering_marks() const { return state_->timeline.is_gathering_marks(); }
 
 std::optional<Json> Leader::status(const JobId& id, Detail detail) const {
   const Job* const job = find_shown(state_->cluster, id);

@@ -68,6 +68,8 @@ class Leader {
   std::optional<std::string> complaint() const;
   // Whether it complains for the first of those reasons.
   bool is_refuted() const;
+  // It was refuted just now, so not every running worker can have said what it has seen.
+  bool is_gathering_marks() const;
 
   // Views of durable state, as the HTTP API gives them.
   std::optional<Json> status(const JobId& job, Detail detail = Detail::whole) const;

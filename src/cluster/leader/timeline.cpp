@@ -12,12 +12,16 @@ namespace {
 // Workers that have no leader call every coordinator twice a second. In a large cluster they call
 // every two seconds, which is still most of them in this time.
 constexpr double kListeningSeconds = 1.25;
+constexpr double kGatheringSeconds = 3;  // in which all that are running call
 constexpr std::size_t kMostTermsRemembered = 1000;
 constexpr Index kJobsInAnEra = 100'000;
 constexpr Index kBlocksToChooseFrom = 9973;  // a prime, so that no round interval repeats a choice
 
 const std::string kMarkKey = "mark";
 const std::string kPastKey = "past";
+
+// Marks of 0.4.0 have no date, but this too rises with each commit.
+Index date_of(const Mark& mark) { return mark.date != 0 ? mark.date : mark.author + mark.commit; }
 
 }  // namespace
 
@@ -53,7 +57,7 @@ void Timeline::stamp(Batch& batch) {
               .author = cluster_.author,
               .next_job = cluster_.ledger.next_job,
               .term = cluster_.term,
-              .date = std::max(written_.date + 1, date()),
+              .date = std::max(written_.date + 1, static_cast<Index>(1e6 * cluster_.date)),
               .given_up_to = given_up_to_};
   batch.records[kMarkKey] = pack(written_);
 }
@@ -67,15 +71,12 @@ bool Timeline::has_passed(const Mark& mark) const {
          mark.commit < past_.front().commit;
 }
 
-// The lost records may have gone on elsewhere, as when a restore was only a drill. So the order
-// covers the marks that had been heard. But a lost term's last commits reach only some workers, who
-// may call last, so the leader that took the order applies it to what that term had done by then.
+// The lost records may have gone on elsewhere, as when a restore was only a drill. So an order
+// covers only the marks that had been heard, unless 0.4.0 took it and did not note them.
 bool Timeline::is_given_up(const Mark& mark) const {
-  return mark.era < cluster_.era &&
-         (mark.date <= given_up_to_ || (mark.author == lost_author_ && mark.date <= ordered_at_));
+  return mark.era < cluster_.era && (has_passed(mark) || date_of(mark) <= given_up_to_ ||
+                                     (given_up_to_ == 0 && mark.date == 0));
 }
-
-Index Timeline::date() const { return static_cast<Index>(1e6 * cluster_.date); }
 
 Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
   if (is_listening()) heard_.insert(heartbeat.info.name);
@@ -97,12 +98,13 @@ Timeline::Standing Timeline::take_testimony(const Heartbeat& heartbeat) {
     return Standing::current;
   }
 
+  if (ahead_.empty()) refuted_at_ = cluster_.steady_date();
   if (ahead_.insert(heartbeat.info.name).second && ahead_.size() == 1 && !is_damaged_)
     cluster_.notes.push_back(complaint());
   expect_back(cluster_, heartbeat.info);
   latest_era_ = std::max(latest_era_, mark.era);
   latest_job_ = std::max(latest_job_, mark.next_job);
-  if (mark.date > latest_.date) latest_ = mark;
+  latest_date_ = std::max(latest_date_, date_of(mark));
   const auto note = [&](const auto& id) {
     latest_attempts_[id.job] = std::max(latest_attempts_[id.job], id.attempt);
   };
@@ -116,6 +118,10 @@ Timeline::Standing Timeline::take_testimony(const Heartbeat& heartbeat) {
 bool Timeline::is_listening() const {
   return lacks_witnesses() ||
          (!is_behind() && cluster_.now < kListeningSeconds && 2 * std::ssize(heard_) < expected_);
+}
+
+bool Timeline::is_gathering_marks() const {
+  return is_refuted() && cluster_.steady_date() - refuted_at_ < kGatheringSeconds;
 }
 
 std::string Timeline::complaint() const {
@@ -168,9 +174,7 @@ bool Timeline::accept_loss() {
   if (!is_behind()) return was_waiting;
   cluster_.notes.emplace_back("the administrator has accepted the loss of the newer records");
   cluster_.era = ++latest_era_;
-  given_up_to_ = std::max({given_up_to_, latest_.date, written_.date});
-  lost_author_ = latest_.author;
-  ordered_at_ = date();
+  given_up_to_ = std::max({given_up_to_, latest_date_, Index{1}});
   ahead_.clear();
   if (std::exchange(is_damaged_, false)) cluster_.touch(Singleton::roster);
   for (auto& [id, job] : cluster_.jobs) {

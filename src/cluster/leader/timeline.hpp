@@ -40,6 +40,9 @@ class Timeline {
   // No time passes for a leader that can do nothing but wait for people or machines.
   bool stands_still() const { return is_behind() || roll_call_.needs_more(); }
   bool is_refuted() const { return !ahead_.empty(); }
+  // The last commit of the lost records may have reached one worker alone. So while this holds, to
+  // accept their loss would be too early.
+  bool is_gathering_marks() const;
   // Of the workers, or of what the records were before they were damaged.
   bool is_behind() const { return is_refuted() || is_damaged_; }
   // A sentence for people, if it is behind.
@@ -61,7 +64,6 @@ class Timeline {
   Standing take_testimony(const Heartbeat& heartbeat);
   bool has_passed(const Mark& mark) const;
   bool is_given_up(const Mark& mark) const;
-  Index date() const;  // as in Mark
   void skip_job_ids();
 
   Cluster& cluster_;
@@ -74,13 +76,12 @@ class Timeline {
   std::set<NodeName> heard_;
   RollCall roll_call_;
   std::set<NodeName> ahead_;
-  Index latest_era_ = 0;  // among those
+  Index latest_era_ = 0;   // among those
+  double refuted_at_ = 0;  // a steady date
   mutable bool has_appealed_ = false;
   Index latest_job_ = 0;
-  Mark latest_;            // by date
+  Index latest_date_ = 0;
   Index given_up_to_ = 0;  // as in Mark
-  Index lost_author_ = 0;  // of the latest mark whose loss this leader has accepted
-  Index ordered_at_ = 0;   // the date on which it did
   Index skipped_to_ = 0;   // by this leader; once is enough while that id is unused
   std::map<JobId, Attempt> latest_attempts_;
   ArchivedSince archived_;

@@ -136,6 +136,10 @@ class SplitsOfAbsentJoins : public Splits {
     restore();
     world_.run_for(60);
     for (Machine* machine : off) world_.machines.start(*machine);
+    // One of them has seen a commit that the first order did not give up.
+    world_.run_until([&] { return world_.leader().complaint().has_value(); }, 10);
+    world_.run_for(5);
+    world_.ask("accept-loss", "", {{"delete_saves", true}});
   }
 
   Manifest first_;

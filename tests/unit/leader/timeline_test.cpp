@@ -263,39 +263,34 @@ struct LateWitness : Timeline {
     cut_power();
     world.store = backup;
     world.seen.clear();
-    for (const Index number : {1, 2, 3}) {
-      world.machine(number).mark = earlier;
-      world.machines.start(world.machine(number));
-    }
-    world.run_for(30);
-    world.ask("accept-loss", "", {{"delete_saves", true}});
-    world.run_for(5);
+    for (const Index number : {1, 2, 3}) world.machine(number).mark = earlier;
   }
-  bool stops_the_cluster_again() {
+  void expect_it_to_be_heeded() {
+    for (const Index number : {1, 2}) world.machines.start(world.machine(number));
+    world.run_for(30);
+    ASSERT_EQ(world.ask("accept-loss", "", {{"delete_saves", true}}).body["accepted"], true);
+    world.machines.start(world.machine(3));
+    world.run_for(30);
+    EXPECT_FALSE(world.leader().complaint());
+    const auto disk = world.machine(0).disk;
     world.machines.start(world.machine(0));
     world.run_for(30);
-    return world.leader().complaint().has_value();
+    EXPECT_THAT(world.leader().complaint().value_or(""), HasSubstr("seen by w0000"));
+    EXPECT_EQ(world.machine(0).disk, disk);
   }
 };
 
-TEST_F(LateWitness, NeedsNoSecondOrder) {
-  EXPECT_FALSE(stops_the_cluster_again());
-  EXPECT_EQ(world.machine(0).mark.era, 1);
+TEST_F(LateWitness, IsHeededThoughTheOldRecordsHaveBeenLedSince) {
+  world.records = Records::copied;
+  world.run_for(30);
+  ASSERT_EQ(world.ask("accept-loss", "", {{"delete_saves", false}}).body["accepted"], true);
+  world.run_for(5);
+  expect_it_to_be_heeded();
 }
 
-TEST_F(LateWitness, IsHeededIfTheLostRecordsHaveGoneOnSinceTheOrder) {
-  world.machine(0).mark.date = world.machine(1).mark.date + 1'000'000;
-  EXPECT_TRUE(stops_the_cluster_again());
-}
-
-TEST_F(LateWitness, IsHeededIfItHasMetALeaderThatNoOtherHas) {
-  ++world.machine(0).mark.author;
-  EXPECT_TRUE(stops_the_cluster_again());
-}
-
-TEST_F(LateWitness, IsHeededByALeaderThatDidNotTakeTheOrder) {
-  world.replace_leader(1);
-  EXPECT_TRUE(stops_the_cluster_again());
+TEST_F(LateWitness, IsHeededThoughTheMarksHaveNoDates) {
+  for (auto& [name, machine] : world.machines.all) machine.mark.date = 0;
+  expect_it_to_be_heeded();
 }
 
 }  // namespace

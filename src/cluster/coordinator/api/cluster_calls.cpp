@@ -113,6 +113,9 @@ HttpResponse accept_loss(const Call& call) {
   body["was_warned"] = call.leadership.has_warned();
   if (body.contains("delete_saves") && !body["delete_saves"].is_boolean())
     throw HttpError(400, "delete_saves must be true or false");
+  while (call.leadership.view(std::mem_fn(&Leader::is_gathering_marks)) &&
+         !call.leadership.is_over())
+    std::this_thread::sleep_for(Seconds(0.05));
   return response_for(call.ask("accept-loss", "", body));
 }
 
