@@ -7,9 +7,10 @@
 **Cause.** The verdict compared only the periods. At one phase of a travelling wave, the mean along x takes in every phase of
 the pulsation.
 
-**Fix.** Such an average does not count as following the pulsation. So its means are fitted, and its verdict says what its
-stresses include, as with any other period. Keeping x separates the two.
+**Fix.** At first the verdict only said what the stresses include, which left them wrong. Now the mean at each phase is fitted to four
+harmonics of the pulsation too, each times the parabola. Taking u about each instant's plane mean was considered, but the pulsation
+also modulates the Stokes layer, and that would stay in `ww`. The sums of 0.4.0 lack those terms, so their stresses are withheld.
 
-**Test.** `test_an_average_by_a_waves_phases_owns_up_to_a_pulsation_of_that_period`.
+**Test.** `test_an_average_by_a_waves_phases_leaves_a_pulsation_out`, and `EarlierSums.GiveNoStressesByTheWavesPhasesUnderAPulsation`.
 
-**Cost.** None.
+**Cost.** Such an average has 281 sums in a record, not 33. No other changes.

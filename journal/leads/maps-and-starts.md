@@ -2,7 +2,7 @@
 
 | Lead | Outcome |
 | --- | --- |
-| A spanwise frame in a CaNS field goes unnoticed without `input.nml` | [Refused](../bugs/start-in-a-moving-frame-is-accepted.md) if it is over 2% of the flow's speed. Over oscillating walls, or under rotation about y, the flow's own w hides it |
+| A spanwise frame in a CaNS field goes unnoticed without `input.nml` | [Refused](../bugs/start-in-a-moving-frame-is-accepted.md) if it is over 2% of the flow's speed, or 0.1% on fine cells. Over oscillating walls, or under rotation about y, the flow's own w hides it |
 | So does a small frame | No bug. The files do not state it, and it is within the error of the extrapolation that is the only evidence |
 | A map without coordinates becomes a tile on a finer grid | Nothing in the file tells it from a true tile. `plan`, `run` and `submit` now say of every tile how often it is laid |
 | An `amend` that adds 32 planes to a job with 400 pairs deposes the leader | The same cause as [the measured winds](../bugs/measured-wind-table-stalls-the-leader.md) |

@@ -135,11 +135,12 @@ void Converted::prepare_additions() {
   additions_.resize(grid_.ny());
   for (Index j = 0; j < grid_.ny(); ++j) {
     const double y = grid_.y(j);
-    const double u = means[j][0] - c.walls_before[0];
-    const double w = means[j][1] - c.walls_before[1];
+    const InPlane back = c.to_phase_0.empty() ? InPlane{} : c.to_phase_0.at(j);
+    const double u = means[j][0] + back[0] - c.walls_before[0];
+    const double w = means[j][1] + back[1] - c.walls_before[1];
     for (const int n : {0, 1})
       additions_[j][n] = c.mean_matrix[n][0] * u + c.mean_matrix[n][1] * w + c.uniform[n] +
-                         c.sliding[n] * y + c.through[n] * 1.5 * (1 - y * y);
+                         c.sliding[n] * y + c.through[n] * 1.5 * (1 - y * y) + c.factor * back[n];
   }
   for (const StokesLayer& layer : c.stokes_layers) {
     Wave wave{profile_of(layer, grid_, means)};

@@ -229,12 +229,19 @@ bool resonates_unsettled(const Case& settings, double time, double age) {
   return !flow.bulk_velocity && ratio > 1 / kNear && ratio < kNear && flow.viscosity * age < 1;
 }
 
+bool can_take(const WayBack& way_back, const Case& parent, double time, const Case& child) {
+  return share_pulsation(parent, child) && !way_back.changes.empty() &&
+         are_driven_alike(driven_as_at(parent, way_back.time), driven_as_at(parent, time));
+}
+
+// `time` is that of the planes' means.
 void meet_pulsation(const Case& parent, double time, const Case& child, Conversion& conversion) {
   if (!share_pulsation(parent, child)) return;
   Case heir = child;  // which begins as laminar as its parent is
   if (stays_laminar(parent)) heir.initial.kind = StartKind::laminar;
   StokesLayer before = layer_of_pulsation(parent, time), after = layer_of_pulsation(heir, 0);
   if (resonates_unsettled(parent, time, time) || resonates_unsettled(heir, 0, time)) {
+    if (!conversion.to_phase_0.empty()) return;
     before.amplitude = after.amplitude = 0;  // which records that the phase is not met
     return exchange_layers(before, after, child, conversion);
   }
@@ -255,15 +262,19 @@ bool same_but_for_capitals(std::string_view a, std::string_view b) {
 
 MILLRACE_JSON(StokesLayer, amplitude, phase, frequency_over_viscosity, wavenumber, drift,
               is_pulsation)
-MILLRACE_JSON(Conversion, factor, mean_matrix, walls_before, uniform, sliding, through,
+MILLRACE_JSON(WayBack, time, changes)
+MILLRACE_JSON(Conversion, factor, to_phase_0, mean_matrix, walls_before, uniform, sliding, through,
               stokes_layers, shift, shift_in_z, stored_as)
 
 Conversion conversion_between(const Case& parent, double time, double first_x, const Case& child,
-                              double first_z) {
+                              double first_z, const WayBack& way_back) {
   Conversion conversion =
       child.initial.scale ? Conversion{} : between_histories(parent, time, child);
-  meet_place_and_walls(parent, time, {first_x, first_z}, child, conversion);
-  meet_pulsation(parent, time, child, conversion);
+  if (can_take(way_back, parent, time, child)) conversion.to_phase_0 = way_back.changes;
+  const double time_of_means = conversion.to_phase_0.empty() ? time : way_back.time;
+  meet_place_and_walls(parent, has_wall_wave(parent) ? time : time_of_means, {first_x, first_z},
+                       child, conversion);
+  meet_pulsation(parent, time_of_means, child, conversion);
   return conversion;
 }
 

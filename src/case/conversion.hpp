@@ -7,7 +7,8 @@
 
 namespace millrace::inline cases {
 
-// With U the stored (u, w) in the walls' frame and M the mean of its plane, the start is
+// With U the stored (u, w) in the walls' frame, plus any `to_phase_0`, and M the mean of its plane,
+// the start is
 //
 //   factor U + mean_matrix (M - walls_before) + uniform + sliding y + through 1.5 (1 - y^2),
 //
@@ -15,6 +16,7 @@ namespace millrace::inline cases {
 // whole field half round about y, so that what was at (x, z) comes to (-x, -z).
 struct Conversion {
   double factor = 1;
+  std::vector<InPlane> to_phase_0;       // for each plane, or for none
   std::array<InPlane, 2> mean_matrix{};  // by rows
   InPlane walls_before{};
   InPlane uniform{}, sliding{}, through{};
@@ -37,7 +39,7 @@ MILLRACE_HAS_JSON(Conversion);
 // walls' frame. With an initial.scale, which is applied afterwards, it only brings the field into
 // its place and phase.
 Conversion conversion_between(const Case& parent, double time, double first_x, const Case& child,
-                              double first_z = 0);
+                              double first_z = 0, const WayBack& way_back = {});
 
 // For a field of which nothing else is known. It is taken to be of the child's own time 0.
 Conversion conversion_of_foreign(const Grid& from, double first_x, double first_z,

@@ -18,6 +18,15 @@ struct StokesLayer {
   bool operator==(const StokesLayer&) const = default;
 };
 
+// Under a pulsating gradient, friction decides the swing, and no case foretells that well. So a
+// field comes with what takes its planes' means back to those of its latest step at phase 0.
+struct WayBack {
+  double time = 0;               // of that step
+  std::vector<InPlane> changes;  // empty if there is none
+};
+
+MILLRACE_HAS_JSON(WayBack);
+
 // Each has the sign and the units of its own case's flow.
 StokesLayer layer_of_walls(const Case& settings, double time);
 StokesLayer layer_of_pulsation(const Case& settings, double time);

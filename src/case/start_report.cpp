@@ -63,10 +63,13 @@ void tell_of_place_and_phase(const Conversion& c, const Case& child, Sentences& 
   if (c.shift_in_z != 0)
     changes.push_back(
         fmt::format("It is moved by {:.4g} along z, as its coordinates say", -c.shift_in_z));
+  if (!c.to_phase_0.empty())
+    changes.emplace_back("Its mean profile is taken back to the pulsation's latest phase 0");
   for (std::size_t n = 0; n + 1 < c.stokes_layers.size(); n += 2) {
     StokesLayer undone = c.stokes_layers[n];
     undone.amplitude = -undone.amplitude;
-    if (undone == c.stokes_layers[n + 1]) continue;
+    if (undone == c.stokes_layers[n + 1] || (undone.is_pulsation && !c.to_phase_0.empty()))
+      continue;
     if (undone.is_pulsation && undone.amplitude == 0 && c.stokes_layers[n + 1].amplitude == 0)
       changes.emplace_back(
           "The pulsation's phase is not met, since its swing near the inertial period is unknown");

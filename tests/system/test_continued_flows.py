@@ -223,11 +223,10 @@ CANOPY = {"canopy": {"height": 0.3, "drag": 3.0}}
     (LAMINAR | pulsed(0.003, 0.001, 600.0, viscosity=1e-3), 2, 0.01),
     (LAMINAR | pulsed(0.1, 0.2, 20.0, viscosity=0.05, rotation=[0.0, 0.1, 0.0]), 3, 0.02),
     (LAMINAR | {"flow": {"viscosity": 0.05, "bulk_velocity": 1.0, "rotation": [0.0, -0.3, 0.0],
-                         "pulsation": {"amplitude": 0.5, "period": 20.0}}}, 3, 0.02),
-    pytest.param(CANOPY | pulsed(0.0, 0.03, 400.0, viscosity=4e-4), 1, 0.1,
-                 marks=pytest.mark.xfail(strict=True, reason="the swing's friction is estimated"))])
+                         "pulsation": {"amplitude": 0.5, "period": 20.0}}}, 3, 0.02)])
 def test_a_branch_has_the_bulk_velocity_of_phase_0(case, tmp_path, tables, periods, miss):
-    """A tide over the canopy is 0.9 from it at first. Its friction is only roughly foreseen."""
+    """A tide over the canopy is 0.9 from it at first. `miss` is for a field of 0.4.0, which has no
+    record of that phase, so that its friction must be foreseen."""
     def bulk_after(name, **own):
         grid = {"size": [3.0, 1.0, 2.0], "cells": [8, 16, 8], "stretch": 1.5}
         millrace("run", case(**tables | own, grid=grid, walls={"top": "free-slip"}),
@@ -239,7 +238,26 @@ def test_a_branch_has_the_bulk_velocity_of_phase_0(case, tmp_path, tables, perio
     in_phase = bulk_after("parent", time={"end_time": periods * period})
     bulk_after("parent", time={"end_time": (periods + 0.5) * period})
     start = {"kind": "file", "path": str(tmp_path / "parent/final.h5")}
-    assert bulk_after("child", time=ONE_STEP, initial=start) == pytest.approx(in_phase, abs=miss)
+    assert bulk_after("child", time=ONE_STEP, initial=start) == pytest.approx(
+        in_phase, abs=min(miss, 0.02))
+    with h5py.File(start["path"], "a") as file:
+        file.attrs.pop("to_phase_0", None)
+    assert bulk_after("older", time=ONE_STEP, initial=start) == pytest.approx(in_phase, abs=miss)
+
+
+@pytest.mark.parametrize("tables", [
+    CANOPY | pulsed(0.01, 0.3, 2.0, viscosity=1e-3),
+    pulsed(0.01, 0.3, 2.0, viscosity=1e-3, rotation=[0.0, np.pi / 2, 0.0]),
+    LAMINAR | oscillating(period=0.4) | pulsed(0.15, 0.3, 2.0, viscosity=0.05)],
+    ids=["canopy", "inertial", "walls"])
+def test_a_branch_has_the_mean_profile_that_its_parent_had_at_phase_0(
+        follow, case, tmp_path, tables):
+    tables = tables | {"grid": GRID | {"cells": [12, 24, 12]}}
+    millrace("run", case(**tables, time={"steps": 400, "dt": 0.01}), "--out", tmp_path / "whole")
+    with h5py.File(tmp_path / "whole/final.h5") as file:
+        wanted, _ = parts({name: file[name][:] for name in "uvw"})
+    for start in follow(tables | {"time": {"steps": 510, "dt": 0.01}}, {})[1]:
+        assert np.abs(parts(start)[0] - wanted).max() < 2e-3
 
 
 HILLS = {**LAMINAR, "surface": {"shape": "sinusoid", "height": 0.3, "spacing": [2 * np.pi, 3.0]}}

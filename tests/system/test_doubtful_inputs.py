@@ -22,16 +22,15 @@ def bulk(field, name):
     return field[name].mean((1, 2)) @ np.diff(field["y_face"])
 
 
-def test_a_tide_at_the_inertial_period_keeps_its_phase_and_says_so(tmp_path):
+def test_a_tide_in_its_first_inertial_period_keeps_its_phase_and_says_so(tmp_path):
     tables = OPEN | pulsed(0.0, 0.1, 6.283, viscosity=2e-4, rotation=[0, 0.5, 0])
-    parent = final_field(tmp_path / "parent", **tables, time={"end_time": 15.7})
+    parent = final_field(tmp_path / "parent", **tables, time={"end_time": 3.1})
     child = final_field(tmp_path / "child", **tables, initial=after("parent"), time=ONE_STEP)
     for name in "uw":
         assert bulk(child, name) == pytest.approx(bulk(parent, name), abs=0.01)
     assert "phase is not met" in str(read_summary(tmp_path / "child")["conversion"])
 
 
-@pytest.mark.xfail(strict=True, reason="a flow that began from a file is taken to be turbulent")
 def test_a_second_laminar_branch_meets_the_phase(tmp_path):
     tables = OPEN | pulsed(0.006, 0.004, 2000.0, viscosity=1e-3)
     tables["grid"] = {"size": [30.0, 1.0, 20.0], "cells": [4, 16, 4], "stretch": 1.5}

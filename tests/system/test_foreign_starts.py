@@ -384,6 +384,21 @@ def test_a_field_in_a_moving_frame_is_refused(start, tmp_path, name, frame, flow
     assert f"the mean of {name} misses the walls' velocity" in start(2, **tables)
 
 
+@pytest.mark.parametrize("name, frame, cells", [
+    ("u", 0.0, 96), ("u", 0.008, 96), ("w", 0.008, 96),
+    pytest.param("u", 0.008, 24, marks=pytest.mark.xfail(
+        strict=True, reason="a sound profile on such cells misses its walls by more"))])
+def test_a_field_in_a_slow_frame_is_refused(start, tmp_path, name, frame, cells):
+    tables = {"grid": {**GRID, "cells": [16, cells, 16], "stretch": 2.0},
+              "flow": {"viscosity": 4e-4, "pressure_gradient": 4e-3}}
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
+                         time={"steps": 20})
+    before[name] -= frame
+    write_field(tmp_path / "start", {each: before[each] for each in "uvw"})
+    said = start(2 if frame else 0, **tables)
+    assert not frame or f"the mean of {name} misses the walls' velocity" in said
+
+
 @pytest.mark.parametrize("shape, frame, status", [
     (lambda height: height**(1 / 7), 0, 0), (lambda height: height**0.1, 0, 0),
     (lambda height: np.log(height / 1e-5), 0, 0),

@@ -163,6 +163,13 @@ def test_a_map_on_the_cells_centres_is_taken_and_a_tile_is_told_of(case, tmp_pat
     assert "force_x of forces[0] is a tile, and is laid 4 by 1 times" in plan(X[:8])
 
 
+@pytest.mark.xfail(strict=True, reason="a tile that is meant has the very same file")
+@pytest.mark.parametrize("coordinates", [{"z": Z[:8], "x": X[:8]}, {}], ids=["corner", "coarse"])
+def test_a_corner_or_a_coarser_grids_map_is_not_taken_for_a_tile(case, tmp_path, coordinates):
+    path = write(tmp_path / "a.h5", height=HEIGHTS, **coordinates)
+    millrace("plan", case(grid=GRID, surface={"path": path}), status=2)
+
+
 @pytest.mark.parametrize("name", ["forceZ", "drag", "fz", "maps/force_z"])
 def test_a_misnamed_force_is_not_left_out(case, tmp_path, name):
     path = write(tmp_path / "a.h5", force_x=HEIGHTS, **{name: Y})

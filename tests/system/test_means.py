@@ -79,13 +79,21 @@ def test_a_pulsation_is_taken_out_of_the_turbines_means(tmp_path):
     assert found["mean_velocity_error"][0] < 2e-3 * true
 
 
-def test_an_average_by_a_waves_phases_owns_up_to_a_pulsation_of_that_period(tmp_path):
-    run = Run(tmp_path, grid=CHANNEL | {"cells": [16, 16, 4]}, initial=LAMINAR, flow=PULSED,
-              walls={"oscillation": {"amplitude": 0.2, "period": 40.0, "wavenumber": 1.0}},
-              time={"steps": 20},
-              statistics={"averages": [{"phases": 8}, {"phases": 8, "keep": ["x"]}]})
-    assert ["stresses include the pulsation" in own["verdict"]
-            for own in run.summary["averages"]] == [True, False]
+@pytest.mark.parametrize("period", [10.0, 17.3])
+def test_an_average_by_a_waves_phases_leaves_a_pulsation_out(tmp_path, period):
+    run = Run(tmp_path, grid=CHANNEL | {"cells": [32, 16, 4]}, initial=LAMINAR,
+              flow=PULSED | {"pulsation": {"amplitude": 0.5, "period": period}},
+              walls={"oscillation": {"amplitude": 0.2, "period": 10.0, "wavenumber": 1.0}},
+              scalars=[{"name": "even", "initial": 0.0, "source": 0.01}], time={"end_time": 203.0},
+              statistics={"start_time": 80.0, "every_steps": 2,
+                          "averages": [{"phases": 8, "period": 10.0, "keep": keep}
+                                       for keep in ([], ["z"])]})
+    for local in map(run.read, ("averages_1.h5", "averages_2.h5")):
+        assert local["verdict"] == "Converged."
+        assert np.ptp(local["w_mean"][:, 0]) > 0.3
+        for name in "uu", "ww", "uw", "scalars_even_variance", "scalars_even_flux_x":
+            assert np.abs(local[name]).max() < 1e-6, name
+        assert np.abs(local["u_mean"].T - run.planes["u_mean"][:, None]).max() < 1e-4
 
 
 def test_a_steady_wake_is_laminar_and_has_no_variance_on_the_moving_grid(tmp_path):
@@ -110,14 +118,21 @@ def test_turbulence_that_has_died_over_ground_has_not_converged(tmp_path, pulse)
 @pytest.mark.parametrize("pulse", [
     {}, {"pulsation": {"amplitude": 0.1, "period": 7.3}},
     {"pulsation": {"amplitude": 0.7, "period": 13.0}},
-    pytest.param({"pulsation": {"amplitude": 2.0, "period": 17.3}},
-                 marks=pytest.mark.xfail(strict=True, reason="four of its harmonics are fitted"))])
+    {"pulsation": {"amplitude": 2.0, "period": 17.3}}])
 def test_a_wake_that_only_follows_its_forcing_is_laminar(tmp_path, pulse):
     wave = {"amplitude": 0.3, "period": 5.0, "wavenumber": 0.0 if pulse else 2 * np.pi / 3}
     run = Run(tmp_path, **FARM | {"walls": OPEN | {"oscillation": wave}}, initial=LAMINAR,
               flow={"re_bulk": 50} | pulse, time={"end_time": 110.0},
               statistics={"start_time": 30.0, "every_steps": 3})
     assert run.said["verdict"].startswith("Converged to a laminar flow.")
+
+
+def test_too_few_windows_cannot_show_that_a_wake_under_two_periods_is_turbulent(tmp_path):
+    run = Run(tmp_path, **FARM | {"walls": OPEN | {"oscillation": {"amplitude": 0.3, "period": 5}}},
+              initial=LAMINAR, flow={"re_bulk": 50, "pulsation": {"amplitude": 2, "period": 17.3}},
+              time={"end_time": 110.0},
+              statistics={"start_time": 30.0, "every_steps": 3, "window": 4.1})
+    assert "telling turbulence from the forcing needs 28 windows" in run.said["verdict"]
 
 
 def test_a_steady_plume_between_sealed_walls_has_no_variance(tmp_path):

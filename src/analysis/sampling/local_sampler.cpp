@@ -6,6 +6,8 @@
 #include "analysis/sampling/height_sums.hpp"
 #include "analysis/statistics/flow_sums.hpp"
 #include "base/checksum_of.hpp"
+#include "base/portable_math.hpp"
+#include "case/drives.hpp"
 #include "case/terms/term.hpp"
 #include "grid/view_sums.hpp"
 
@@ -32,6 +34,19 @@ void fetch(const double* values, Index count) {
 Box at_heights(Box box, Range heights) {
   box.y = box.y.intersect(heights);
   return box;
+}
+
+// The first `count` of them, and then zeros.
+std::array<double, 2 * kTonesOfPulsation - 1> tones_at(const Case& settings, double time,
+                                                       Index count) {
+  std::array<double, 2 * kTonesOfPulsation - 1> tones{1};
+  for (Index order = 1; 2 * order < count; ++order) {
+    const double angle =
+        static_cast<double>(order) * drives_of(settings).pulsation.value().frequency() * time;
+    tones.at(2 * order - 1) = portable::cos(angle);
+    tones.at(2 * order) = portable::sin(angle);
+  }
+  return tones;
 }
 
 }  // namespace
@@ -235,9 +250,12 @@ void LocalSampler::keep(const View& lines, Index j, double time, const ScalarLev
       static_cast<double>(columns_ * shape_.places.z.size());  // in each of `lines`
   const double first_x = wanted.keeps_x ? 0 : terms::distance_travelled(settings_, time);
   const double of_time = std::fmod(time, wanted.period) / wanted.period;
+  const Index all_tones = 2 * shape_.tones - 1, all_powers = 2 * shape_.powers - 1;
+  const auto tones = tones_at(settings_, time, all_tones);
   struct Entry {
     Index first;  // of its record, in a place's sums
     std::array<double, 2 * kTermsOfParabola - 1> powers;
+    std::array<double, kTonesOfPulsation * kTermsOfParabola> terms;
   };
   const auto entry_at = [&](Index m) {
     const double x = first_x + (static_cast<double>(m) + 0.5) * grid.dx();
@@ -248,6 +266,9 @@ void LocalSampler::keep(const View& lines, Index j, double time, const ScalarLev
     Entry entry{(slot * wanted.phases + phase) * shape_.record, {weight}};
     for (std::size_t n = 1; n < entry.powers.size(); ++n)
       entry.powers[n] = entry.powers[n - 1] * 2 * (exact - nearest);
+    for (Index tone = 0; tone < shape_.tones; ++tone)
+      add_scaled(&entry.terms[tone * shape_.powers], tones[tone], entry.powers.data(),
+                 shape_.powers);
     return entry;
   };
   const Range columns{lines.box.x.begin / values_, lines.box.x.end / values_};
@@ -261,15 +282,17 @@ void LocalSampler::keep(const View& lines, Index j, double time, const ScalarLev
       if (m + kPlacesAhead < columns.end) fetch(record + kPlacesAhead * stride, shape_.record);
       change(j, std::span(record, shape_.record), [&] {
         for (Index n = 0; n < shape_.terms; ++n)
-          add_scaled(record + n * shape_.signals, entry.powers[n], from, shape_.signals);
+          add_scaled(record + n * shape_.signals, entry.terms[n], from, shape_.signals);
         add_scaled(record + shape_.first_product, weight, from + shape_.signals, shape_.products);
-        add_scaled(record + shape_.first_power, cells, entry.powers.data(), 2 * shape_.terms - 1);
+        for (Index n = 0; n < all_tones; ++n)
+          add_scaled(record + shape_.first_power + n * all_powers, cells * tones[n],
+                     entry.powers.data(), all_powers);
         shape_.for_each_level(record, [&](Index n, double* to) {
           const double level = levels.at(n);
           const std::array others{from[kOfU], from[kOfV], from[kOfW], from[kSignalsOfFlow + n],
                                   cells * level};
           add_scaled(to, weight * level, others.data(), kLevelAlone);
-          add_scaled(to + kLevelAlone, cells * level, entry.powers.data(), shape_.terms);
+          add_scaled(to + kLevelAlone, cells * level, entry.terms.data(), shape_.terms);
         });
       });
     }
@@ -307,8 +330,8 @@ void LocalSampler::restore(const Windows& windows, ArraySource& arrays) {
 NamedArray LocalSampler::array() { return {shape_.array, ConstView(sums())}; }
 
 std::uint64_t LocalSampler::sum_of_plan() const {
-  return checksum_of(shape_.wanted, shape_.places, shape_.has_level, shape_.windows_in_slot, kept_,
-                     by_x_, shifts_);
+  return checksum_of(shape_.wanted, shape_.places, shape_.has_level, shape_.tones, shape_.powers,
+                     shape_.windows_in_slot, kept_, by_x_, shifts_);
 }
 
 void LocalSampler::verify() const {

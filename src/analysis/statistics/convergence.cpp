@@ -443,6 +443,11 @@ class Judge {
       fault = fmt::format("telling a drift from the pulsation needs {} windows with samples",
                           kFewestPulsedWindows);
       needed = turnovers * kFewestPulsedWindows / static_cast<double>(kept_.size());
+    } else if (const Index windows = windows_to_tell_repetition(settings_);
+               has_obstacles(settings_) && !is_laminar() && kept_.size() < windows) {
+      fault =
+          fmt::format("telling turbulence from the forcing needs {} windows with samples", windows);
+      needed = turnovers * static_cast<double>(windows) / static_cast<double>(kept_.size());
     } else if (found_.batches() == 0) {
       fault = fmt::format("error bars need {} windows with samples", kFewestBatches);
       needed = turnovers * kFewestBatches / static_cast<double>(kept_.size());

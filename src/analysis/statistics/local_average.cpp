@@ -3,9 +3,8 @@
 
 #include <fmt/format.h>
 
-#include <numeric>
-
 #include "analysis/statistics/flow_sums.hpp"
+#include "analysis/statistics/phase_fit.hpp"
 #include "analysis/statistics/scalar_quantities.hpp"
 #include "analysis/statistics/withheld.hpp"
 
@@ -16,12 +15,6 @@ constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
 constexpr Index kValuesAtOnce = Index{2} << 20;
 constexpr double kMostError = 0.01;  // of a mean velocity, over the flow's speed
 
-// A term of the fit is left out if the offsets hardly differ, or if it would raise the variance of
-// the mean's noise by more than this factor.
-constexpr double kLeastSpread = 1e-6;
-constexpr double kMostLeverage = 25;
-// The samples count as being at the middle of their phase if their mean offset is under this.
-constexpr double kNegligibleOffset = 0.01;
 // A level is steady if its variance is under this share of its square.
 constexpr double kRoundingOfLevel = 1e-12;
 
@@ -29,57 +22,9 @@ constexpr const char* kBecauseOfRamp =
     "A scalar's variance is withheld, since it would count the steady change of that scalar's mean "
     "over the whole box.";
 
-// Coefficients of the powers of the offset.
-using Parabola = std::array<double, kTermsOfParabola>;
-
-// Polynomials that are orthonormal over a record's samples.
-struct Basis {
-  // `powers` are the samples' weighted sums of the powers of their offsets.
-  Basis(const double* powers, Index wanted) {
-    const auto inner = [&](const Parabola& a, const Parabola& b) {
-      double sum = 0;
-      for (Index m = 0; m < wanted; ++m)
-        for (Index n = 0; n < wanted; ++n) sum += a[m] * b[n] * powers[m + n];
-      return sum / powers[0];
-    };
-    for (; size < wanted; ++size) {
-      Parabola next{};
-      next[size] = 1;
-      for (const Parabola& earlier : std::span(terms).first(size)) {
-        const double share = inner(next, earlier);
-        for (Index n = 0; n < size; ++n) next[n] -= share * earlier[n];
-      }
-      const double square = inner(next, next);
-      if (square < kLeastSpread || next[0] * next[0] > kMostLeverage * square) {
-        reaches_middle = size > 1 || std::abs(next[0]) < kNegligibleOffset;
-        return;
-      }
-      for (Index n = 0; n <= size; ++n) terms[size][n] = next[n] / std::sqrt(square);
-    }
-  }
-
-  // A signal's part along each term, from its sums with the powers, which lie `stride` apart.
-  Parabola fit(const double* sums, Index stride, double weight) const {
-    Parabola parts{};
-    for (Index term = 0; term < size; ++term)
-      for (Index n = 0; n <= term; ++n) parts[term] += terms[term][n] * sums[n * stride] / weight;
-    return parts;
-  }
-
-  double at_middle(const Parabola& parts) const {
-    double value = 0;
-    for (Index term = 0; term < size; ++term) value += parts[term] * terms[term][0];
-    return value;
-  }
-
-  std::array<Parabola, kTermsOfParabola> terms{Parabola{1}};
-  Index size = 1;
-  bool reaches_middle = true;
-};
-
-double product_of_fits(const Parabola& a, const Parabola& b) {
-  return std::inner_product(a.begin(), a.end(), b.begin(), 0.0);
-}
+constexpr const char* kBecauseOfMixing =
+    "Its stresses are withheld, since the sums that an earlier release began would count the "
+    "pulsation in them.";
 
 Index height_of_place(const Box& places, Index number) {
   return places.y.begin + number / (places.z.size() * places.x.size());
@@ -115,6 +60,9 @@ LocalAverage::LocalAverage(const Case& settings, Index number, const Windows& wi
   choose_pieces(windows);
   without_batch_.resize(batches());
   for (Named& quantity : quantities_) quantity.why_no_errors = why_no_errors(whole_);
+  if (shape_.mixes_phases(settings) && !follows_pulsation())
+    for (Named& product : std::span(quantities_).last(shape_.products))
+      product.why_no_values = product.why_no_errors = kBecauseOfMixing;
   Window mean;
   for (std::size_t n = 0; const double gain : estimator_.gains())
     mean.join(estimator_.pulse().pieces()[n++], gain);
@@ -128,12 +76,10 @@ LocalAverage::LocalAverage(const Case& settings, Index number, const Windows& wi
   }
 }
 
-// Under a wave, the mean along x at one phase takes in every phase of the pulsation.
 bool LocalAverage::follows_pulsation() const {
-  const AverageSettings& wanted = shape_.wanted;
+  if (shape_.mixes_phases(settings_)) return shape_.tones > 1;
   const auto& pulsation = drives_of(settings_).pulsation;
-  return pulsation && wanted.phases > 1 && wanted.period == pulsation->period &&
-         (wanted.wavenumber == 0 || wanted.keeps_x);
+  return pulsation && shape_.wanted.phases > 1 && shape_.wanted.period == pulsation->period;
 }
 
 void LocalAverage::choose_pieces(const Windows& windows) {
@@ -158,17 +104,19 @@ void LocalAverage::choose_pieces(const Windows& windows) {
       total_.weight / whole_.total.weight);
 }
 
+template <class Fit>
 bool LocalAverage::evaluate(const double* record, double* quantities) const {
   const double weight = record[shape_.first_power];
   std::fill_n(quantities, quantities_.size(), kUnknown);
   if (!(weight > 0)) return false;
-  const Basis basis(record + shape_.first_power, shape_.terms);
-  if (!basis.reaches_middle) return false;
+  using Parts = Fit::Parts;
+  const Fit basis(shape_, record + shape_.first_power);
+  if (!basis.reaches_middle()) return false;
   double* const scalar_means = quantities + kOfP + 1;
   double* const products = scalar_means + settings_.scalars.size();
-  std::array<Parabola, kMostSignals> fits{};
+  std::array<Parts, kMostSignals> fits{};
   for (Index signal = 0; signal < shape_.signals; ++signal) {
-    fits[signal] = basis.fit(record + signal, shape_.signals, weight);
+    fits[signal] = basis.parts_of(record + signal, shape_.signals);
     const double mean = basis.at_middle(fits[signal]);
     if (signal <= kOfP) quantities[signal] = mean;
     if (const Index n = signal - kSignalsOfFlow; n >= 0)
@@ -177,9 +125,8 @@ bool LocalAverage::evaluate(const double* record, double* quantities) const {
 
   for (Index product = 0; product < shape_.products; ++product) {
     const auto [a, b] = LocalShape::factors_of(product);
-    double rest =
-        record[shape_.first_product + product] / weight - product_of_fits(fits[a], fits[b]);
-    if (a == b && a < kOfP) rest -= product_of_fits(fits[kRiseOfU + a], fits[kRiseOfU + a]);
+    double rest = record[shape_.first_product + product] / weight - Fit::product(fits[a], fits[b]);
+    if (a == b && a < kOfP) rest -= Fit::product(fits[kRiseOfU + a], fits[kRiseOfU + a]);
     // Rounding and interpolation can leave a steady flow's variance just below zero.
     products[product] = a == b ? std::max(rest, 0.0) : rest;
   }
@@ -187,12 +134,12 @@ bool LocalAverage::evaluate(const double* record, double* quantities) const {
   // A settled plume follows all of its level's change, and air that the scalar has not reached
   // follows none. The share that a place follows is fitted, and only that is taken out.
   shape_.for_each_level(record, [&](Index n, const double* sums) {
-    const Parabola level = basis.fit(sums + kLevelAlone, 1, weight);
-    const auto covariance = [&](Index sum, const Parabola& other) {
-      return sums[sum] / weight - product_of_fits(level, other);
+    const Parts level = basis.parts_of(sums + kLevelAlone, 1);
+    const auto covariance = [&](Index sum, const Parts& other) {
+      return sums[sum] / weight - Fit::product(level, other);
     };
     const double spread = covariance(kLevelSquared, level);
-    if (!(spread > kRoundingOfLevel * product_of_fits(level, level))) return;
+    if (!(spread > kRoundingOfLevel * Fit::product(level, level))) return;
     const double shared = covariance(kLevelTimesScalar, fits[kSignalsOfFlow + n]);
     const double share = std::clamp(shared / spread, 0.0, 1.0);
     scalar_means[n] -= share * (basis.at_middle(level) - levels_.at(n));
@@ -217,7 +164,10 @@ bool LocalAverage::evaluate(const double* place, std::span<const double> gains,
         const double* const own = place + (slot * phases + phase) * shape_.record;
         for (Index n = 0; n < shape_.record; ++n) record_[n] += gains[piece] * own[n];
       }
-    is_known &= evaluate(record_.data(), &into[phase * count]);
+    double* const found = &into[phase * count];
+    is_known &= shape_.tones == 1 ? evaluate<PhaseFit<kTermsOfParabola>>(record_.data(), found)
+                                  : evaluate<PhaseFit<kTonesOfPulsation * kTermsOfParabola>>(
+                                        record_.data(), found);
     for (Index n = 0; n < count && phases > 1; ++n)
       into[phases * count + n] += into[phase * count + n] / static_cast<double>(phases);
   }
@@ -328,12 +278,15 @@ std::string LocalAverage::verdict() const {
   std::string text = lack.fault.empty() ? "Converged." : text_of(lack);
   const AverageSettings& wanted = shape_.wanted;
   if (const auto& wave = settings_.walls.oscillation) {
-    const bool stands = wanted.keeps_x && total_.last_time < kLeastSpread * wave->period;
+    constexpr double kUnmoved = 1e-6;
+    const bool stands = wanted.keeps_x && total_.last_time < kUnmoved * wave->period;
     if (!stands && (wanted.phases == 1 || wanted.period != wave->period))
       text +=
           " Its stresses include the walls' oscillation, since it is not by the phases of that.";
   }
-  if (drives_of(settings_).pulsation && !follows_pulsation())
+  if (shape_.mixes_phases(settings_) && !follows_pulsation())
+    text.append(" ").append(kBecauseOfMixing);
+  else if (drives_of(settings_).pulsation && !follows_pulsation())
     text += " Its stresses include the pulsation, since it is not by the phases of that.";
   if (std::ranges::count(quantities_, kBecauseOfRamp, &Named::why_no_values) > 0)
     text.append(" ").append(kBecauseOfRamp);

@@ -52,6 +52,7 @@ class LocalAverage {
 
  private:
   // Returns false if the samples leave the mean at the middle of the phase unknown.
+  template <class Fit>
   bool evaluate(const double* record, double* quantities) const;
   // Gives the quantities of each phase and of their mean, from the slots of one place.
   bool evaluate(const double* place, std::span<const double> gains, std::vector<double>& into);

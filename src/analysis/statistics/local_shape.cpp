@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "case/drives.hpp"
 #include "case/terms/forces.hpp"
 #include "grid/kept_heights.hpp"
 
@@ -37,7 +38,7 @@ std::array<bool, kMostScalars> levels_to_sum(const Case& settings, const Average
 
 }  // namespace
 
-LocalShape::LocalShape(const Case& settings, Index number, bool has_levels)
+LocalShape::LocalShape(const Case& settings, Index number, bool is_recent)
     : wanted(local_averages_of(settings).at(number)),
       array(array_name(wanted, number)),
       ny(settings.grid.ny()),
@@ -46,9 +47,14 @@ LocalShape::LocalShape(const Case& settings, Index number, bool has_levels)
              {0, wanted.keeps_x ? settings.grid.nx : 1}},
       signals(kSignalsOfFlow + std::ssize(settings.scalars)),
       products(std::ssize(kProductsOfFlow) + kProductsOfScalar * std::ssize(settings.scalars)),
-      terms(wanted.phases > 1 ? kTermsOfParabola : 1),
-      has_level(has_levels ? levels_to_sum(settings, wanted) : std::array<bool, kMostScalars>{}),
+      powers(wanted.phases > 1 ? kTermsOfParabola : 1),
+      tones(is_recent && mixes_phases(settings) ? kTonesOfPulsation : 1),
+      has_level(is_recent ? levels_to_sum(settings, wanted) : std::array<bool, kMostScalars>{}),
       slots(wanted.keeps_x && wanted.keeps_z ? kSlotsOfVolume : kSlots) {}
+
+bool LocalShape::mixes_phases(const Case& settings) const {
+  return drives_of(settings).pulsation && wanted.wavenumber != 0 && !wanted.keeps_x;
+}
 
 std::array<Index, 2> LocalShape::factors_of(Index product) {
   const Index of_scalars = product - std::ssize(kProductsOfFlow);

@@ -35,13 +35,19 @@ inline constexpr Index kMostSignals = kSignalsOfFlow + kMostScalars;
 // is fitted as a parabola in that, so that its own change across a phase is no part of a variance.
 inline constexpr Index kTermsOfParabola = 3;
 
+// At one phase of a wave on the walls, the mean along x takes in every phase of a pulsation. Each
+// coefficient of the parabola is then fitted as a sum of *tones*: 1, and the cosine and sine of
+// each of the pulsation's first harmonics.
+inline constexpr Index kTonesOfPulsation = 1 + 2 * 4;
+
 // A scalar's *level* is its mean over the box. Between sealed walls a source or a flux can raise it
 // for ever, which is no fluctuation. It is then summed too: times u, v, w, the scalar and itself,
-// and times each power of the offset as a signal is.
+// and times each term of the fit as a signal is.
 enum LevelSum : Index { kLevelTimesScalar = kOfW + 1, kLevelSquared, kLevelAlone };
 
 struct LocalShape {
-  LocalShape(const Case& settings, Index number, bool has_levels = true);
+  // `is_recent` is Windows::has_levels. Without it there are no tones either.
+  LocalShape(const Case& settings, Index number, bool is_recent = true);
 
   // The two signals of a product.
   static std::array<Index, 2> factors_of(Index product);
@@ -54,6 +60,8 @@ struct LocalShape {
       sums += kLevelAlone + terms;
     }
   }
+  // Whether it takes in every phase of a pulsation at each phase of a wave.
+  bool mixes_phases(const Case& settings) const;
   // Those that a rank keeps. It may be empty.
   Box places_of(const Layout& layout, Rank rank) const;
   double most_values_of_rank(const Layout& layout) const;  // if its pencils are even
@@ -66,13 +74,15 @@ struct LocalShape {
   Index ny;           // of the grid
   Box places;
   Index signals, products;
-  Index terms;  // of the fit: 1, or kTermsOfParabola
+  Index powers;                  // of the offset in the fit: 1, or kTermsOfParabola
+  Index tones;                   // likewise: 1, or kTonesOfPulsation
+  Index terms = tones * powers;  // the power runs faster
   std::array<bool, kMostScalars> has_level;
-  // A record has the signals times each of the first `terms` powers of the offset, then the
-  // products, then the first 2 terms - 1 powers alone, and then the sums of each level.
+  // A record has the signals times each term, then the products, then the first 2 powers - 1 powers
+  // times each of the first 2 tones - 1 tones, and then the sums of each level.
   Index first_product = terms * signals;
   Index first_power = first_product + products;
-  Index first_level = first_power + 2 * terms - 1;
+  Index first_level = first_power + (2 * tones - 1) * (2 * powers - 1);
   Index record = first_level + std::ranges::count(has_level, true) * (kLevelAlone + terms);
   Index slots;
   Index windows_in_slot = kMostWindows / slots;

@@ -16,30 +16,40 @@ double most_unrepeated(double area, double turnovers) {
   return std::min(kMost, kInSmallBox / std::sqrt(small_boxes));
 }
 
-// Under both a pulsation and oscillating walls, only one is the cycle. These are the periods of the
-// other and its harmonics, and of its strongest beats with the cycle.
-std::vector<double> other_periods(const Case& settings) {
-  const auto& wave = settings.walls.oscillation;
-  const auto& pulsation = drives_of(settings).pulsation;
-  if (!wave || !pulsation || wave->period == pulsation->period) return {};
-  const double own = 1 / *period_of_cycle(settings);
-  const double other = 1 / (walls_swing(settings) ? pulsation->period : wave->period);
-  std::vector<double> periods;
-  for (const double rate : {other, 2 * other, 3 * other, 4 * other, own + other, own - other,
-                            2 * own + other, 2 * own - other})
-    if (rate != 0) periods.push_back(1 / std::abs(rate));
-  return periods;
+// How many harmonics of each forcing period a fit has, and how many beats between the two.
+struct Orders {
+  Index first, second = 0, beats = 0;
+  Index windows() const { return 2 * (first + second + beats) + kTermsOfTrend + kLeastFreedom; }
+};
+
+// More windows allow more harmonics, but may hold the tail of a transient.
+std::vector<Orders> fits_to_try(const Case& settings, Index windows) {
+  const Index most = std::clamp<Index>((windows - Orders{0}.windows()) / 2, 1, kHarmonics);
+  std::vector<Orders> fits{{most}, {kHarmonics / 2}};
+  if (forcing_periods(settings)[1] == 0) return fits;
+  for (const Index first : {2, 4, 8})
+    for (const Index second : {2, 4, 8})
+      for (const Index beats : {0, 4, 10}) fits.push_back({first, second, beats});
+  return fits;
 }
 
-// The rms of what is left once the harmonics, the `others` and a slow trend are fitted, over the
-// mean. It is 1 if the windows cannot tell.
-double unrepeated_share(std::span<const Window> windows, std::span<const double> means,
-                        std::span<const double> others) {
+// In pairs of a sum and a difference, from the strongest on. The walls' second harmonic leads,
+// since a flow along x hardly tells one half of their swing from the other.
+double period_of_beat(const Case& settings, Index number) {
+  constexpr std::array<std::array<double, 2>, 5> kOrders{{{2, 1}, {1, 1}, {2, 2}, {4, 1}, {2, 3}}};
+  const auto [of_walls, of_pulsation] = kOrders.at(number / 2);
+  return 1 / std::abs(of_walls / settings.walls.oscillation.value().period +
+                      (number % 2 == 0 ? 1 : -1) * of_pulsation /
+                          drives_of(settings).pulsation.value().period);
+}
+
+// The rms of what is left once those and a slow trend are fitted, over the mean. It is 1 if the
+// windows cannot tell.
+double unrepeated_share(const Case& settings, std::span<const Window> windows,
+                        std::span<const double> means, Orders orders) {
   constexpr double kRounding = 1e-20;
-  const Index orders = std::min(
-      kHarmonics, (std::ssize(windows) - kTermsOfTrend - kLeastFreedom) / 2 - std::ssize(others));
   const auto lacks_harmonics = [](const Window& own) { return own.harmonics_weight != own.weight; };
-  if (orders < 1 || std::ranges::any_of(windows, lacks_harmonics)) return 1;
+  if (std::ranges::any_of(windows, lacks_harmonics)) return 1;
 
   using Values = std::vector<double>;
   const auto inner = [&](const Values& a, const Values& b) {
@@ -71,12 +81,15 @@ double unrepeated_share(std::span<const Window> windows, std::span<const double>
   add_term([](const Window&) { return 1.0; });
   add_term(age);
   add_term([&](const Window& own) { return age(own) * age(own); });
-  for (Index order = 0; order < orders; ++order)
-    for (const std::size_t part : {0, 1})
-      add_term([&](const Window& own) { return own.harmonics.at(order).at(part) / own.weight; });
-  for (const double period : others)
-    for (const std::size_t part : {0, 1})
-      add_term([&](const Window& own) { return own.even_phase(period).at(part); });
+  for (const std::size_t part : {0, 1}) {
+    for (Index n = 0; n < orders.first; ++n)
+      add_term([&](const Window& own) { return own.harmonics.at(n).at(part) / own.weight; });
+    for (Index n = 0; n < orders.second; ++n)
+      add_term([&](const Window& own) { return own.other_harmonics.at(n).at(part) / own.weight; });
+    for (Index n = 0; n < orders.beats; ++n)
+      add_term(
+          [&](const Window& own) { return own.even_phase(period_of_beat(settings, n)).at(part); });
+  }
 
   const Values all(means.begin(), means.end()), rest = rest_of(all);
   const double freedom = 1 - static_cast<double>(terms.size()) / static_cast<double>(all.size());
@@ -85,18 +98,17 @@ double unrepeated_share(std::span<const Window> windows, std::span<const double>
 
 }  // namespace
 
-// More windows allow more harmonics, but may hold the tail of a transient.
+Index windows_to_tell_repetition(const Case& settings) {
+  return forcing_periods(settings)[1] != 0 ? Orders{2, kHarmonics}.windows() : 0;
+}
+
 bool repeats_with_cycle(const Case& settings, std::span<const Window> windows,
                         std::span<const double> means, double area, double turnovers) {
-  const auto repeats = [&](Index orders, std::span<const double> others) {
-    const auto count = std::min<Index>(
-        std::ssize(windows), 2 * (orders + std::ssize(others)) + kTermsOfTrend + kLeastFreedom);
-    return unrepeated_share(windows.last(count), means.last(count), others) <
-           most_unrepeated(area, turnovers);
-  };
-  const std::vector<double> others = other_periods(settings);
-  return std::ranges::any_of(std::array{kHarmonics, kHarmonics / 2}, [&](Index orders) {
-    return repeats(orders, {}) || (!others.empty() && repeats(orders, others));
+  return std::ranges::any_of(fits_to_try(settings, std::ssize(windows)), [&](Orders orders) {
+    const Index count = orders.windows();
+    return count <= std::ssize(windows) &&
+           unrepeated_share(settings, windows.last(count), means.last(count), orders) <
+               most_unrepeated(area, turnovers);
   });
 }
 

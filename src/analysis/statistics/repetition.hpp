@@ -5,6 +5,9 @@
 
 namespace millrace::inline analysis {
 
+// With fewer, a laminar flow that follows two periods could pass for a turbulent one.
+Index windows_to_tell_repetition(const Case& settings);
+
 // Whether a positive number with those means in the windows has come to do so. Each is over
 // `area` of the walls, and lasts `turnovers`.
 bool repeats_with_cycle(const Case& settings, std::span<const Window> windows,

@@ -24,6 +24,14 @@ Phasor phase_of_cycle(const Case& settings, double time) {
   return {portable::cos(angle), portable::sin(angle)};
 }
 
+std::array<double, 2> forcing_periods(const Case& settings) {
+  const auto& pulsation = drives_of(settings).pulsation;
+  const double of_walls = settings.walls.oscillation ? settings.walls.oscillation->period : 0;
+  const double first = period_of_cycle(settings).value_or(of_walls);
+  const double second = pulsation && walls_swing(settings) ? pulsation->period : of_walls;
+  return {first, second == first ? 0 : second};
+}
+
 // Solves i frequency w = nu w'', with the solver's differences, by elimination from the lower wall.
 Swing::Swing(const Case& settings)
     : steady_w_(settings.walls.bottom_velocity[1]), layer_(settings.grid.ny()) {

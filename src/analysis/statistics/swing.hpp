@@ -18,6 +18,9 @@ bool walls_swing(const Case& settings);
 // A case's *cycle* is the swing of its walls, or else the pulsation of its drive. It may have none.
 std::optional<double> period_of_cycle(const Case& settings);
 Phasor phase_of_cycle(const Case& settings, double time);
+// That of the cycle, or else of a wave on the walls; and then any other. Each is 0 if there is
+// none.
+std::array<double, 2> forcing_periods(const Case& settings);
 
 // All its values are 0 unless the walls swing.
 class Swing {

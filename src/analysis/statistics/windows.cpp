@@ -63,15 +63,18 @@ Window Window::of_sample(const Case& settings, double time, double weight) {
     sample.phase = {weight * phase.real(), weight * phase.imag()};
     sample.phase_weight = weight;
   }
-  if (const auto& wave = settings.walls.oscillation; wave || period_of_cycle(settings)) {
-    const auto [cosine, sine] =
-        phase_at(period_of_cycle(settings).value_or(wave ? wave->period : 1), time, 1);
+  const auto add_harmonics = [&](double period, Turns::Lean& sums) {
+    if (period == 0) return;
+    const auto [cosine, sine] = phase_at(period, time, 1);
     sample.harmonics_weight = weight;
-    for (Phasor harmonic = weight; InPlane & sum : sample.harmonics) {
+    for (Phasor harmonic = weight; InPlane & sum : sums) {
       harmonic *= Phasor(cosine, sine);
       sum = {harmonic.real(), harmonic.imag()};
     }
-  }
+  };
+  const auto [first, second] = forcing_periods(settings);
+  add_harmonics(first, sample.harmonics);
+  add_harmonics(second, sample.other_harmonics);
   if (const auto& pulsation = drives_of(settings).pulsation) {
     sample.pulse = phase_at(pulsation->period, time, weight);
     sample.pulse_weight = weight;
@@ -89,8 +92,10 @@ void Window::join(const Window& later, double gain) {
   for (const std::size_t part : {0, 1}) {
     phase.at(part) += gain * later.phase.at(part);
     pulse.at(part) += gain * later.pulse.at(part);
-    for (std::size_t n = 0; n < harmonics.size(); ++n)
+    for (std::size_t n = 0; n < harmonics.size(); ++n) {
       harmonics.at(n).at(part) += gain * later.harmonics.at(n).at(part);
+      other_harmonics.at(n).at(part) += gain * later.other_harmonics.at(n).at(part);
+    }
     for (const std::size_t side : {0, 1})
       wall_shifts.at(side).at(part) += gain * later.wall_shifts.at(side).at(part);
   }
@@ -256,7 +261,8 @@ bool Windows::are_locked_to_walls(const Case& settings, Range windows, Index eve
 }
 
 MILLRACE_JSON(Window, first_time, last_time, samples, weight, budget_samples, phase, phase_weight,
-              wall_shifts, pulse, pulse_weight, levels, harmonics, harmonics_weight)
+              wall_shifts, pulse, pulse_weight, levels, harmonics, other_harmonics,
+              harmonics_weight)
 MILLRACE_JSON(Turns, lean, is_steered, is_waiting)
 
 void to_json(Json& json, const Windows& value) {

@@ -188,6 +188,8 @@ class FieldExport {
     file.set("whole_field", Index{selection_.written() == field_.grid.cells()});
     file.set("aligned", Index{aligned_});
     file.set("identity", identity());
+    if (const WayBack way_back = observed_in(save_).way_back; !way_back.changes.empty())
+      file.set("to_phase_0", Json{{"from_time", field_.time}, {"way", way_back}}.dump());
     std::string scalars;
     for (const ScalarSettings& scalar : job_.settings().scalars)
       scalars += (scalars.empty() ? "" : " ") + scalar.name;

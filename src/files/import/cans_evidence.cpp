@@ -191,8 +191,8 @@ void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, const Cas
   if (settings.initial.scale == 1.0 || settings.flow.viscosity == 0) return;
   const double scale = settings.initial.scale.value_or(1);
   const ShownWalls along_x = shown_walls(grid, mean, settings);
-  const auto refuse_if = [&](bool is_shown, int axis, double offset) {
-    if (is_shown && std::abs(offset) > along_x.tolerance &&
+  const auto refuse_if = [&](bool is_shown, int axis, double offset, double least) {
+    if (is_shown && std::abs(offset) > std::min(least, along_x.tolerance) &&
         std::abs(offset) <= kFastestFrame * range_of(grid, mean))
       fail(
           "the mean of {0} misses the walls' velocity by {1:.3g}, so it may be in a moving frame. "
@@ -211,14 +211,23 @@ void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, const Cas
   const bool stops_short =
       along_x.is_sure && std::abs(offset) > along_x.miss &&
       (grid.ny() < 3 || !steepens_to_wall(grid, {slip(0, 0), slip(1, 0), slip(2, 0)}));
+  // A flow rate makes up for a frame. And a field that was interpolated to finer cells may stop a
+  // little short, but does not run past.
+  const bool counts_if_slow =
+      !settings.flow.bulk_velocity && is_unturned && offset * (slip(1, 0) - slip(0, 0)) < 0;
   refuse_if(!settings.initial.wall_velocity && (runs_past || stops_short) &&
                 scale * std::abs(offset) > unresolved_swing(grid, settings),
-            0, offset);
-  // Even a log law rises by more than this from its first cell to its second.
+            0, offset, counts_if_slow ? along_x.miss : INFINITY);
+  // Even a log law rises by more than this from its first cell to its second. Noise may be as level
+  // in two planes by chance, but not in many.
   constexpr double kLevel = 0.1;
-  refuse_if(is_unturned && !settings.walls.oscillation &&
-                std::abs(slip(1, 1) - slip(0, 1)) < kLevel * std::abs(slip(0, 1)),
-            1, slip(0, 1));
+  constexpr Index kManyPlanes = 4;
+  Index level = 1;
+  while (level < std::min(kManyPlanes, grid.ny()) &&
+         std::abs(slip(level, 1) - slip(0, 1)) < kLevel * std::abs(slip(0, 1)))
+    ++level;
+  refuse_if(is_unturned && !settings.walls.oscillation && level > 1, 1, slip(0, 1),
+            level == kManyPlanes ? along_x.tolerance * kLeastMiss / kLargestMiss : INFINITY);
 }
 
 // A field's veer is no guide to its hand: a young flow, or one on coarse cells, veers either way.

@@ -7,7 +7,9 @@
 
 #include "analysis/regrid.hpp"
 #include "base/error.hpp"
+#include "base/json.hpp"
 #include "case/case_file.hpp"
+#include "case/drives.hpp"
 #include "case/terms/traits.hpp"
 #include "files/export/writers.hpp"
 #include "files/import/coordinates.hpp"
@@ -163,7 +165,8 @@ class FieldFile : public StoredVelocity {
           phase_depends_on_time(*parent, settings) || factor_depends_on_time(*parent, settings);
       const double time = needs_time ? own_time(settings) : 0;
       if (has_wall_wave(*parent) && has_wall_wave(settings)) require_own_x(*parent, time, first_x);
-      return conversion_between(*parent, time, first_x, settings, first_z);
+      return conversion_between(*parent, time, first_x, settings, first_z,
+                                way_back(time, grid, *parent));
     }
     if (settings.initial.field_time)
       fail("it carries no case of millrace's, so initial.field_time has no effect; remove it");
@@ -205,6 +208,24 @@ class FieldFile : public StoredVelocity {
         "the walls or the drive of its case change in time, and {}. Set initial.field_time to the "
         "field's time",
         cause);
+  }
+
+  // A field that was saved again may have another's attributes, or have been put on other cells.
+  WayBack way_back(double time, const Grid& grid, const Case& parent) const {
+    constexpr double kSamePhase = 1e-3;  // of a period
+    const auto text = file_.text("to_phase_0");
+    const auto& pulsation = drives_of(parent).pulsation;
+    if (!text || !pulsation || !same_positions(grid.y_faces, parent.grid.y_faces)) return {};
+    try {
+      const Json stored = Json::parse(*text);
+      const WayBack way = stored.at("way");
+      const double apart = std::abs(time - stored.at("from_time").get<double>());
+      return apart <= kSamePhase * pulsation->period && std::ssize(way.changes) == grid.ny()
+                 ? way
+                 : WayBack{};
+    } catch (const Json::exception&) {
+      fail("its attribute \"to_phase_0\" is not as millrace wrote it; remove it");
+    }
   }
 
   // Unless it is aligned, a field's cells have moved with the frame. A series may keep the

@@ -13,7 +13,8 @@ MemorySave in_format_2(MemorySave save) {
   record.erase("shortfalls");
   record["windows"].erase("has_levels");
   for (Json& window : record["windows"]["all"])
-    for (const char* name : {"pulse", "pulse_weight", "levels", "harmonics", "harmonics_weight"})
+    for (const char* name :
+         {"pulse", "pulse_weight", "levels", "harmonics", "other_harmonics", "harmonics_weight"})
       window.erase(name);
   save.observers = encode(record);
   return save;
@@ -28,6 +29,26 @@ Case laminar(std::string_view tables) {
     {})",
                                 tables),
                     "laminar.toml");
+}
+
+TEST(EarlierSums, GiveNoStressesByTheWavesPhasesUnderAPulsation) {
+  const auto with = [](std::string_view pulsation) {
+    return parse_case(fmt::format(R"(
+      grid = {{ size = [6.2832, 2, 8], cells = [16, 8, 4] }}
+      flow = {{ re_bulk = 10{} }}
+      walls.oscillation = {{ amplitude = 0.2, period = 3, wavenumber = 1 }}
+      time.steps = 1
+      statistics = {{ start_time = 0, every_steps = 1, averages = [{{ phases = 4 }}] }})",
+                                  pulsation),
+                      "wave.toml");
+  };
+  // Without a pulsation, the records are as narrow as all were in that format.
+  const MemorySave save = in_format_2(last_save(with(""), {.last_step = 10}));
+  const Case settings = with(", pulsation = { amplitude = 0.5, period = 3 }");
+  const Averaged local(settings, save, 0);
+  EXPECT_TRUE(std::isfinite(local.of("w_mean")(0, 0, 0)));
+  EXPECT_TRUE(std::isnan(local.of("uu")(0, 0, 0)));
+  EXPECT_NE(local.average.verdict().find("stresses are withheld"), std::string::npos);
 }
 
 TEST(EarlierSums, HaveTheirPulsationTakenOut) {

@@ -1,5 +1,6 @@
 #include "cluster/leader/jobs/predecessors.hpp"
 
+#include "analysis/statistics/summary.hpp"
 #include "base/error.hpp"
 #include "case/idle_keys.hpp"
 #include "case/snapshot_times.hpp"
@@ -84,9 +85,14 @@ DatasetId parent_save(Cluster& cluster, const Case& child, std::optional<Index> 
 Conversion conversion_for(const Cluster& cluster, const JobSpec& spec) {
   const Case& child = spec.settings;
   const Case& parent = cluster.jobs.at(child.initial.job).spec().settings;
-  const FieldInfo& field = cluster.datasets.at(*spec.start).next.manifest.header.field;
+  const auto& header = cluster.datasets.at(*spec.start).next.manifest.header;
+  const FieldInfo& field = header.field;
+  const Bytes* const observed = find(header.scalars, std::string("observers"));
+  const WayBack way_back = observed != nullptr && share_pulsation(parent, child)
+                               ? ObservedSummary::way_back_in(*observed)
+                               : WayBack{};
   Conversion conversion =
-      conversion_between(parent, field.time, field.frame_velocity * field.time, child);
+      conversion_between(parent, field.time, field.frame_velocity * field.time, child, 0, way_back);
   for (const ScalarSettings& scalar : child.scalars)
     if (const auto name = stored_name_of(scalar, child, scalar_names(parent)))
       conversion.stored_as[scalar.array_name()] = ScalarSettings{*name}.array_name();

@@ -1,0 +1,15 @@
+# A laminar wake under two periods was called converged
+
+**Found by.** The model that fixed the verdict on dead turbulence.
+
+**How it showed.** With oscillating walls and a pulsation of 200%, a laminar wake got the verdict of a turbulent flow.
+
+**Cause.** Only four harmonics of the pulsation were fitted, as if the samples were even in time. Those leave 1.5e-3 of the energy
+unexplained, which is above the limit. Eight leave 1.8e-4, and two turbulent flows left over 2e-2. With few windows, no fit was tried.
+
+**Fix.** Each window sums eight harmonics of both periods, and fits with few or many of each are tried. Under 28 windows, which such a
+fit needs, a flow that is not shown to be laminar has not converged.
+
+**Test.** `test_a_wake_that_only_follows_its_forcing_is_laminar` and `test_too_few_windows_cannot_show_that_a_wake_under_two_periods_is_turbulent`.
+
+**Cost.** Sixteen more doubles in each window.
