@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "analysis/cubic.hpp"
 #include "base/error.hpp"
 #include "case/drives.hpp"
 #include "case/pulsed_bulk.hpp"
@@ -38,6 +37,20 @@ double imbalance(const FlatPlane& plane, Index nx) {
   return 1 - along.dot(products.topLeftCorner<2, 2>().ldlt().solve(along)) / products(2, 2);
 }
 
+// By a polynomial through that many planes, which count from the wall.
+double led_to_wall(const Grid& grid, Index planes, bool upper, const auto& value_in) {
+  const auto height = [&](Index n) { return 1 + (upper ? -grid.y(grid.ny() - 1 - n) : grid.y(n)); };
+  const Index count = std::min(planes, grid.ny());
+  double sum = 0;
+  for (Index n = 0; n < count; ++n) {
+    double weight = 1;
+    for (Index m = 0; m < count; ++m)
+      if (m != n) weight *= height(m) / (height(m) - height(n));
+    sum += weight * value_in(n);
+  }
+  return sum;
+}
+
 // Where the mean of u leads at a wall. From coarse cells a turbulent profile stops short of the
 // wall's velocity by far more than polynomials differ.
 struct Continued {
@@ -50,12 +63,7 @@ Continued continued_to_wall(const Grid& grid, const MeanOfPlane& mean, bool uppe
                             const Case& settings) {
   const auto plane = [&](Index n) { return upper ? grid.ny() - 1 - n : n; };
   const auto through = [&](Index cells, std::size_t axis = 0) {
-    const Index count = std::min(cells, grid.ny());
-    const Cubic to_wall = Cubic::through(
-        0, count, -1, [&](Index n) { return upper ? -grid.y(plane(n)) : grid.y(n); });
-    double u = 0;
-    for (Index n = 0; n < count; ++n) u += to_wall.weights[n] * mean(plane(n)).at(axis);
-    return u;
+    return led_to_wall(grid, cells, upper, [&](Index n) { return mean(plane(n)).at(axis); });
   };
   const double wall = through(3);
   const double across = norm(less(mean(plane(grid.ny() / 2)), {wall, mean(plane(0))[1]}));
@@ -133,6 +141,18 @@ bool steepens_to_wall(const Grid& grid, const std::array<double, 3>& slips) {
   return slope(1) / slope(0) < kBent && exponent(1) > 0 && exponent(1) < kMostRise * exponent(0);
 }
 
+// What polynomials of many degrees agree that the slips lead to at the wall, or else 0. Noise does
+// not let them agree.
+double sure_slip(const Grid& grid, const auto& slip) {
+  constexpr Index kMostPlanes = 7;
+  if (grid.ny() < kMostPlanes || steepens_to_wall(grid, {slip(0), slip(1), slip(2)})) return 0;
+  const double wall = led_to_wall(grid, 3, false, slip);
+  for (Index planes = 2; planes <= kMostPlanes; ++planes)
+    if (kMissOverSpread * std::abs(led_to_wall(grid, planes, false, slip) - wall) > std::abs(wall))
+      return 0;
+  return wall;
+}
+
 // Of the planes that lie `n` from each wall.
 double mean_of_both(const Grid& grid, const MeanOfPlane& mean, Index n, int axis,
                     const Case& settings) {
@@ -191,8 +211,8 @@ void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, const Cas
   if (settings.initial.scale == 1.0 || settings.flow.viscosity == 0) return;
   const double scale = settings.initial.scale.value_or(1);
   const ShownWalls along_x = shown_walls(grid, mean, settings);
-  const auto refuse_if = [&](bool is_shown, int axis, double offset, double least) {
-    if (is_shown && std::abs(offset) > std::min(least, along_x.tolerance) &&
+  const auto refuse_if = [&](bool is_shown, int axis, double offset, double least = kLargestMiss) {
+    if (is_shown && std::abs(offset) > along_x.tolerance * (least / kLargestMiss) &&
         std::abs(offset) <= kFastestFrame * range_of(grid, mean))
       fail(
           "the mean of {0} misses the walls' velocity by {1:.3g}, so it may be in a moving frame. "
@@ -211,23 +231,23 @@ void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, const Cas
   const bool stops_short =
       along_x.is_sure && std::abs(offset) > along_x.miss &&
       (grid.ny() < 3 || !steepens_to_wall(grid, {slip(0, 0), slip(1, 0), slip(2, 0)}));
-  // A flow rate makes up for a frame. And a field that was interpolated to finer cells may stop a
-  // little short, but does not run past.
-  const bool counts_if_slow =
-      !settings.flow.bulk_velocity && is_unturned && offset * (slip(1, 0) - slip(0, 0)) < 0;
   refuse_if(!settings.initial.wall_velocity && (runs_past || stops_short) &&
                 scale * std::abs(offset) > unresolved_swing(grid, settings),
-            0, offset, counts_if_slow ? along_x.miss : INFINITY);
-  // Even a log law rises by more than this from its first cell to its second. Noise may be as level
-  // in two planes by chance, but not in many.
+            0, offset);
+  // Even a log law rises by more than this from its first cell to its second.
   constexpr double kLevel = 0.1;
-  constexpr Index kManyPlanes = 4;
-  Index level = 1;
-  while (level < std::min(kManyPlanes, grid.ny()) &&
-         std::abs(slip(level, 1) - slip(0, 1)) < kLevel * std::abs(slip(0, 1)))
-    ++level;
-  refuse_if(is_unturned && !settings.walls.oscillation && level > 1, 1, slip(0, 1),
-            level == kManyPlanes ? along_x.tolerance * kLeastMiss / kLargestMiss : INFINITY);
+  refuse_if(is_unturned && !settings.walls.oscillation &&
+                std::abs(slip(1, 1) - slip(0, 1)) < kLevel * std::abs(slip(0, 1)),
+            1, slip(0, 1));
+  // Fine cells show slow frames too. Along x, a flow rate makes up for one, and a field that was
+  // interpolated to those cells may stop a little short.
+  if (!along_x.is_sure || !is_unturned || drives_of(settings).pulsation) return;
+  const double in_x = sure_slip(grid, [&](Index n) { return slip(n, 0); });
+  refuse_if(!settings.flow.bulk_velocity && !settings.initial.wall_velocity &&
+                in_x * (slip(1, 0) - slip(0, 0)) < 0,
+            0, in_x, kLeastMiss);
+  refuse_if(!settings.walls.oscillation, 1, sure_slip(grid, [&](Index n) { return slip(n, 1); }),
+            kLeastMiss);
 }
 
 // A field's veer is no guide to its hand: a young flow, or one on coarse cells, veers either way.
