@@ -109,7 +109,7 @@ bool LocalAverage::evaluate(const double* record, double* quantities) const {
   const double weight = record[shape_.first_power];
   std::fill_n(quantities, quantities_.size(), kUnknown);
   if (!(weight > 0)) return false;
-  using Parts = Fit::Parts;
+  using Parts = typename Fit::Parts;
   const Fit basis(shape_, record + shape_.first_power);
   if (!basis.reaches_middle()) return false;
   double* const scalar_means = quantities + kOfP + 1;
