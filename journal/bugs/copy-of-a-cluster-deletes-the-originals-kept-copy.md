@@ -9,7 +9,7 @@
 **Fix.** Such a leader gives every job a new place, and only reads the old. After any other cold start, each place is looked at,
 so that old records do not show what has gone.
 
-**What remains.** [A copy that cannot know that it is one](../leads/kept-copies.md#not-fixed).
+**Later.** [A copy that cannot know that it is one](snapshot-of-a-cluster-replaces-the-originals-kept-copy.md).
 
 **Test.** `KeptCopies.ACopyOfTheClusterBeginsAPlaceOfItsOwn` and `RecordsThatMayBeOldHaveEachPlaceLookedAt`.
 

@@ -13,10 +13,3 @@
 | In an outage, 429 datasets of records had only one join | A limit of speed, not fixed. Joins go one at a time, with 64 parts each, and a tiny job that saves twelve times a second outruns them on a busy machine: 1,236 datasets after 130 s. In one run each of 75 s, 0.4.0 reached 367, and a cluster with no target 176 |
 | After a rebuild of 468 attempts, `logs` no longer says "joined again" | By reading, meant: it keeps 300 events, and only 20 about saves |
 | The same s3:// address on another server counts as a renewal, and `--off` forgets former keys | True by reading, and left. Each job is copied again, since its indexes are not found there. The old server keeps its files, which `unpack` reads with its keys |
-
-## Not fixed
-
-A cluster that runs on snapshots of whole volumes cannot tell that it is a copy. If its original lives on and the job rests there,
-the copy replaces the generations that both know, until the original next looks at its place. That is within 24 intervals, or
-when it next starts. It then stops showing them, and moves to a new place. Keeping every generation that was inherited over a cold start
-would close this, at the price of one more save of each job for every restart, for ever.

@@ -248,6 +248,37 @@ def test_a_restored_cluster_leaves_later_copies_as_they_are(start_cluster, case,
     assert folder.names(later["place"]) == names
 
 
+def test_a_cluster_leaves_the_generations_that_it_was_started_with(start_cluster, case, tmp_path,
+                                                                   folder):
+    """A plain restart stands for a copy on snapshots of the volumes, which it cannot tell from."""
+    cluster = start_cluster(workers=2)
+    keep(cluster, folder)
+    job, kept = job_with_two_generations(cluster, case)
+    shown, place = settled_names(folder, kept), Path(kept["place"])
+    before = results(cluster, job, tmp_path / "before")
+    cluster.down()
+    shutil.copytree(cluster.folder, tmp_path / "original")
+    cluster.up().command("archive", job, "--out", tmp_path / "archive")
+    for steps in 50, 60, 70:
+        extend(cluster, job, steps)
+        assert kept_at_rest(cluster, job)["place"] == str(place)
+    wait_until(lambda: not list(place.glob("*-step-50-*.index")))
+    older, latest = (place / name for name in shown if name.endswith(".index"))
+    for index in older, latest:
+        assert cluster.command("unpack", index).stderr == ""
+
+    # Neither is preferred to a recent one that only lacks some output.
+    for file in shard_of(folder, kept, 70), file_like(folder, kept, "records-.*-60/"):
+        flip_a_bit(folder, file)
+    assert cluster.status(cluster.command("unpack", place).stdout.strip())["saved_step"] == 60
+
+    older.unlink()
+    extend(cluster, job, 71)
+    wait_until(lambda: not list(place.glob("save-*-30")))
+    replace_all_disks(restore(cluster, tmp_path / "original"))
+    assert results(cluster, job, tmp_path / "after") == before
+
+
 def goes_on_despite(cluster, job, words):
     status = cluster.wait_for(job, lambda status: re.search(words, status["kept_trouble"] or ""))
     assert status["kept_trouble"] in status["warnings"]

@@ -32,6 +32,16 @@ Json place_for_workers(const Client& client, const PlaceAccess& access) {
   return place;
 }
 
+// How many of them, the latest first, are of the last two steps. Any others have been left since
+// the cluster last started, and may be far older.
+Index count_recent(const std::vector<GenerationName>& names) {
+  std::set<Step> steps;
+  return std::ranges::count_if(names, [&](const GenerationName& each) {
+    steps.insert(each.step);
+    return steps.size() <= 2;
+  });
+}
+
 class KeptSource {
  public:
   KeptSource(const Client& client, const std::string& address, std::optional<Index> workers)
@@ -41,12 +51,15 @@ class KeptSource {
         files_(place_->list()),
         workers_(workers) {}
 
-  // Damaged output is left out, unless `before` does without its files and so can give it whole.
-  Unpacked unpack(const GenerationName& name, const GenerationName* before = nullptr) {
+  // Damaged output is left out, unless one of `before` does without its files and so can give it
+  // whole.
+  Unpacked unpack(const GenerationName& name, std::span<const GenerationName> before = {}) {
     const PackIndex index = read_generation(*place_, name.text());
-    const std::optional<std::set<DatasetId>> shared = before ? datasets_of(*before) : std::nullopt;
+    std::vector<std::set<DatasetId>> others;
+    for (const GenerationName& each : before)
+      if (auto ids = datasets_of(each)) others.push_back(std::move(*ids));
     const auto can_lack = [&](const DatasetId& id) {
-      if (!shared || shared->contains(id)) return true;
+      if (std::ranges::all_of(others, [&](auto& ids) { return ids.contains(id); })) return true;
       has_refused_output_ = true;
       return false;
     };
@@ -77,12 +90,12 @@ class KeptSource {
     if (names.empty()) refuse_place(access_.address, files_);
     std::optional<GenerationName> last_resort;  // the latest that failed only for its output
     std::string advice;
-    Index replaced = 0;
+    Index replaced = 0, recent = count_recent(names);
     for (std::set<std::string> tried;;) {
       const GenerationName name = names.front();
       std::string why;
       try {
-        return unpack(name, names.size() > 1 ? &names[1] : nullptr);
+        return unpack(name, std::span(names).subspan(1, std::max<Index>(recent - 1, 0)));
       } catch (const KeptDamage& damage) {
         why = fmt::format("is damaged: {}", damage.what());
       } catch (const KeptReadError& error) {
@@ -103,8 +116,11 @@ class KeptSource {
               access_.address);
       }
       names = generations_in(files_);
-      std::erase_if(names, [&](const GenerationName& each) { return tried.contains(each.text()); });
-      if (names.empty() && last_resort) names = {*std::exchange(last_resort, std::nullopt)};
+      const auto is_tried = [&](const GenerationName& each) { return tried.contains(each.text()); };
+      recent =
+          std::count_if(names.begin(), names.begin() + count_recent(names), std::not_fn(is_tried));
+      std::erase_if(names, is_tried);
+      if (recent == 0 && last_resort) names = {*std::exchange(last_resort, std::nullopt)};
       why = fmt::format("the copy of step {} {}", name.step, why);
       if (names.empty())
         fail<BadInput>("{} has no whole generation; {}{}", access_.address, why, advice);

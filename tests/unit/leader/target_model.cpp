@@ -80,8 +80,9 @@ void Target::copy(const Errand& errand, const CopyErrand& task) {
                           {{"place", ""}, {"dataset", task.items[0].dataset}, {"is_done", true}}});
            const std::set<std::string> staying = reply.body.at("staying");
            std::erase_if(generations, [&](const auto& each) {
-             return each.first.starts_with(folder) &&
-                    !staying.contains(each.first.substr(folder.size()));
+             if (!each.first.starts_with(folder)) return false;
+             const std::string number = each.first.substr(folder.size());
+             return !staying.contains(number) && std::stoll(number) > task.record.inherited;
            });
          });
 }

@@ -5,14 +5,16 @@
 //    least one sees the other's claim or index, and leaves the folder to it.
 // 2. Remove what unfinished tries have left, since it may be what fills the target.
 // 3. Have the missing files written. A file has its name only once it is whole.
-// 4. See that they are all there, and write the index.
+// 4. See that they are all there, write the index, and list again. So a copy of this cluster that
+//    takes this try for its own either sees the index, or has its claim seen.
 // 5. Have the leader record the generation, and remove what no staying generation needs.
 //
 // Only what the first listing had is ever removed. No later generation can need it, since a job's
 // saves only move forward. So a removal is right however late it happens.
 //
 // A generation that the leader has recorded keeps its files, whatever is found of its index. No
-// failed read of an earlier generation prevents a new one.
+// failed read of an earlier generation prevents a new one. An inherited one keeps them for as long
+// as its index is there, unless that is damaged.
 #include <spdlog/spdlog.h>
 
 #include "base/lanes.hpp"
@@ -75,6 +77,7 @@ class GenerationWriter {
     run_.leadership.confirm();
     read_earlier_generations();
     if (is_anothers(before_)) return std::nullopt;
+    find_inherited_files();
     remove_leftovers();
     if (!before_.contains(kLabel)) write_label();
     const FileSizes written = write_datasets();
@@ -87,6 +90,7 @@ class GenerationWriter {
     require_files(written, after);
     place_->write_whole(name_.text(), bytes_of(index_.text()));
     read_generation(*place_, name_.text());
+    if (is_anothers(place_->list())) return std::nullopt;
     return report_on(after);
   }
 
@@ -151,7 +155,7 @@ class GenerationWriter {
   }
 
   ReadBack leave_folder() {
-    remove({name_.claim()});
+    remove({name_.text(), name_.claim()});
     tell_of_damage();
     run_.tell("keep_report", {{"is_taken", true}, {"error", "it is moving to a new folder"}});
     return {};
@@ -169,6 +173,27 @@ class GenerationWriter {
         for (const auto& [name, bytes] : files_of(index))
           if (has_file(before_, name, bytes)) trusted_[name] = bytes;
       });
+    }
+  }
+
+  // The other cluster may also have written joined records that no index lists yet.
+  void find_inherited_files() {
+    const auto add_all = [&](std::string_view start, Step step) {
+      for (const auto& file : before_)
+        if (file.first.starts_with(start) && may_be_needed_at(file.first, step))
+          inherited_.insert(file);
+    };
+    for (const GenerationName& each : generations_in(before_)) {
+      if (each.number > task_.record.inherited) continue;
+      try {
+        inherited_.merge(files_of(read_generation(*place_, each.text())));
+        add_all("records-", each.step);
+      } catch (const KeptDamage&) {
+        continue;
+      } catch (const std::runtime_error&) {
+        add_all("", each.step);
+      }
+      inherited_[each.text()] = 0;
     }
   }
 
@@ -300,7 +325,7 @@ class GenerationWriter {
   }
 
   std::vector<std::string> needless_beside(const std::vector<std::string>& staying) const {
-    FileSizes needed;
+    FileSizes needed = inherited_;
     for (const std::string& name : staying) {
       needed[name] = 0;
       if (indexes_.contains(name)) needed.merge(files_of(indexes_.at(name)));
@@ -346,6 +371,7 @@ class GenerationWriter {
   FileSizes before_;
   // Those of them that a generation has. What an unfinished try left may never have been read back.
   FileSizes trusted_;
+  FileSizes inherited_;
   std::map<std::string, PackIndex> indexes_;    // of the committed generations that can be read
   std::map<std::string, std::string> damaged_;  // why each earlier one is useless, by its index
   std::map<std::string, std::string> unread_;   // or could not be checked

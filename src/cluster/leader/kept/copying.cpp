@@ -309,8 +309,9 @@ void doubt_places(Cluster& cluster, Records records) {
   if (records == Records::current) return;
   for (auto& [id, job] : cluster.jobs) {
     job.keeping.owes_look = true;
-    if (records == Records::copied && !std::exchange(job.progress().kept.place, "").empty())
-      cluster.touch(id);
+    KeptRecord& record = job.progress().kept;
+    if (std::exchange(record.inherited, record.begun) != record.begun) cluster.touch(id);
+    if (records == Records::copied && !std::exchange(record.place, "").empty()) cluster.touch(id);
   }
 }
 

@@ -44,6 +44,9 @@ struct KeptRecord {
   std::vector<std::pair<Index, Index>> beginners;
   std::vector<Generation> generations;  // the oldest first
   bool owes_scrub = false;  // until its place has been read back, and any damage has been mended
+  // `begun`, as of the last cold start. That may have been from a snapshot of another cluster,
+  // which still counts on the generations up to this one. So they are never removed.
+  Index inherited = 0;
   bool operator==(const KeptRecord&) const = default;
 };
 
