@@ -38,7 +38,8 @@ struct PlaceOptions {
   // If set, it is asked before each request to S3, so that a long write outlasts its first keys.
   std::function<S3Settings()> renewed;
   // Called before each try of a request that makes, replaces or removes a file in S3. It may throw.
-  std::function<void()> before_change = [] {};
+  // However late that request arrives, it has no effect if the file has changed since the call.
+  std::function<void()> before_change;
 };
 
 // A name is relative to the place, and may have slashes. Every method throws once the place has

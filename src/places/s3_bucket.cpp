@@ -63,7 +63,7 @@ Headers headers_for(const S3Request& request, const S3Settings& settings) {
     add("Content-MD5: " + std::string(text.begin(), text.begin() + letters));
   }
   if (request.body) add("Content-Type: application/octet-stream");
-  if (request.only_if_absent) add("If-None-Match: *");
+  if (!request.condition.empty()) add(request.condition);
   if (!settings.session_token.empty()) add("x-amz-security-token: " + settings.session_token);
   return headers;
 }
@@ -83,7 +83,8 @@ std::string error_in(const S3Request& request, const S3Response& response) {
 int tries_for(const S3Response& response) {
   if (response.error.empty()) return 1;
   if (response.error == "SlowDown" || response.status == 429) return kMostTriesWhenBusy;
-  const bool is_refusal = response.status / 100 == 3 || response.status / 100 == 4;
+  const bool is_refusal =
+      response.status / 100 == 3 || response.status / 100 == 4 || response.status == 501;
   const bool may_pass =
       response.error == "RequestTimeout" || response.error == "ConditionalRequestConflict";
   return is_refusal && !may_pass ? 1 : kMostTries;
@@ -232,7 +233,7 @@ S3Response S3Bucket::send(const S3Request& request) const {
   Handle handle = connections_->take();
   S3Response response;
   for (int tries = 1;; ++tries) {
-    if (changes_a_file(request)) options_.before_change();
+    if (options_.before_change && changes_a_file(request)) options_.before_change();
     Exchange exchange(handle.get(), options_);
     const S3Settings latest = options_.renewed ? options_.renewed() : settings_;
     response =

@@ -14,8 +14,8 @@ struct S3Request {
   std::string key;                           // empty for the bucket itself
   std::map<std::string, std::string> query;  // libcurl signs these in the order that it gets them
   std::optional<ByteView> body;
-  std::string range;  // as in "0-99"
-  bool only_if_absent = false;
+  std::string range;             // as in "0-99"
+  std::string condition;         // a header, as in "If-None-Match: *"
   const char* result = nullptr;  // an element without which the answer is no success
 };
 

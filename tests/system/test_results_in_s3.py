@@ -1,5 +1,6 @@
 """`export` and `archive`, into a real S3 server."""
 
+import contextlib
 import json
 import shutil
 import threading
@@ -108,12 +109,12 @@ def extend(cluster, steps):
     cluster.wait_for(1, lambda now: now["saved_step"] == steps and now["state"] == "finished")
 
 
-def hold_up(server, request):
+def hold_up(server, request, method=b"PUT"):
     """Gives two events: that such a request has come, and that it may pass."""
     has_come, may_pass = threading.Event(), threading.Event()
 
     def holds_up(data):
-        if not data.startswith(b"PUT ") or request not in data.partition(b"\r\n")[0]:
+        if not data.startswith(method) or request not in data.partition(b"\r\n")[0]:
             return False
         has_come.set()
         return not may_pass.is_set()
@@ -279,6 +280,67 @@ def test_an_export_that_has_lost_its_turn_completes_no_upload(server, cluster, c
         may_pass.set()
         assert export.wait(120) == 1
     assert "final.h5" not in server.names_in("bucket/lost")
+
+
+@contextlib.contextmanager
+def frozen_export(server, cluster, job, prefix, method, *options):
+    """Its request for final.h5 arrives at the end, and its turn can be taken before."""
+    has_come, may_pass = hold_up(server, b"/final.h5" + (
+        b"?uploadId" if method == b"POST" else b" "), method)
+    holds_up, own = server.holds_up, b"/eu-west-1/"
+    server.holds_up = lambda data: own in data and (
+        holds_up(data) or (has_come.is_set() and not may_pass.is_set()))
+    with background("export", job, "--out", f"s3://{prefix}", *options, "--staging", "frozen",
+                    "--cluster", cluster.folder,
+                    env=server.environment() | {"AWS_REGION": "eu-west-1"}) as export:
+        wait_until(has_come.is_set)
+        turns = sum(name[-2] == "." for name in server.names_in(f"{prefix}/.turns"))
+        server.send("PUT", f"{prefix}/.turns/1-of-1.{turns + 1}", b"ended\n")  # saves the wait
+        yield
+        may_pass.set()
+        assert export.wait(120) == 1
+
+
+@pytest.mark.parametrize("method, cells", [(b"PUT", 8), (b"POST", 72), (b"DELETE", 8)])
+def test_a_frozen_writers_last_request_leaves_its_successors_file(
+        server, cluster, case, method, cells):
+    prefix, grid = f"bucket/{method.decode()}", {"size": [6, 2, 3], "cells": [cells, 64, 64]}
+    words = "export", 2, "--out", f"s3://{prefix}"
+    cluster.wait_for(cluster.submit(case(grid=grid, time={"steps": 1})))
+    if removes := method == b"DELETE":
+        spoil(server, b"/summary.json")
+        cluster.command(*words, "--staging", "frozen", env=server.environment(), status=1)
+        server.mend()
+    with frozen_export(server, cluster, 2, prefix, method, *["--no-fields"] * removes):
+        cluster.command("extend", 2, "--steps", 2)
+        cluster.wait_for(2, lambda now: now["saved_step"] == 2)
+        if removes:
+            assert "may yet" in cluster.command(*words, env=server.environment(), status=2).stderr
+            server.send("PUT", f"{prefix}/final.h5", b"another")
+        else:
+            cluster.command(*words, env=server.environment())
+        sent = results_in(server, prefix)
+    assert results_in(server, prefix) == sent
+
+
+def test_an_export_is_refused_if_a_frozen_one_could_add_a_field_to_it(server, cluster):
+    with frozen_export(server, cluster, 1, "bucket/fewer", b"PUT"):
+        extend(cluster, 21)
+        assert "may yet" in cluster.command("export", 1, "--out", "s3://bucket/fewer",
+                                            "--no-fields", env=server.environment(), status=2).stderr
+
+
+def test_a_writer_replaces_a_file_that_arrives_just_before_its_own(server, cluster):
+    has_come, may_pass = hold_up(server, b"/final.h5")
+    holds_up = server.holds_up
+    server.holds_up = lambda data: b"UNSIGNED-PAYLOAD" not in data and holds_up(data)
+    with background("export", 1, "--out", "s3://bucket/close", "--cluster", cluster.folder,
+                    env=server.environment()) as export:
+        wait_until(has_come.is_set)
+        server.send("PUT", "bucket/close/final.h5", b"a frozen writer's")
+        may_pass.set()
+        assert export.wait(120) == 0
+    assert server.send("GET", "bucket/close/final.h5").startswith(b"\x89HDF")
 
 
 def test_a_part_fits_those_that_0_4_0_sent(server, cluster, tmp_path):

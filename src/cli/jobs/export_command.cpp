@@ -164,6 +164,9 @@ void export_to_s3(const ExportRequest& request, Client& client, const std::strin
     s3.note(job.status().at("saved_step"), job.status());
     s3.place().write_whole(".tried-" + name, {});
     export_held(request, s3.folder(), job, lock, part, part && s3.was_begun_by_0_4_0(*part));
+    s3.declare_export(Json::array({request.box, request.stride, request.from_time, request.to_time,
+                                   request.no_fields, request.aligned, request.variables,
+                                   request.precision, request.chunked, request.compress}));
     set_stale_files_aside(s3, part);
     s3.send(s3.folder());
     step = job.status().at("saved_step");

@@ -71,6 +71,10 @@ bool PlaceLock::is_held() const {
   return text_in(place_, file_).value_or("").starts_with(head_) && !text_in(place_, next_file_);
 }
 
+bool PlaceLock::has_ended(const Place& place, const std::string& file) {
+  return text_in(place, file) == kEnded;
+}
+
 void PlaceLock::write_if_held(std::string_view text) const {
   try {
     if (is_held()) place_.write_whole(file_, bytes_of(text));

@@ -21,6 +21,9 @@ class PlaceLock {
   ~PlaceLock();
 
   bool is_held() const;
+  const std::string& file() const { return file_; }
+  // Whether the holder of the turn with that file is known to send nothing more.
+  static bool has_ended(const Place& place, const std::string& file);
 
  private:
   PlaceLock(const Place& place, std::string file, std::string next_file, std::string head);

@@ -16,10 +16,6 @@ namespace fs = std::filesystem;
 constexpr Index kFilesAtOnce = 8;
 constexpr Index kBytesInARead = 1 << 20;
 
-std::string name_of_writer(const std::optional<Part>& part) {
-  return part ? part->name() : "archive";
-}
-
 std::string mark_of_0_4_0(const Part& part) {
   return fmt::format("{}-in-{}-parts", kJobMark, part.count);
 }
@@ -35,6 +31,19 @@ std::string seat_in(const Path& folder) {
     fail_errno("cannot find {}", folder.parent_path().string());
   return Json::array({read_file("/proc/sys/kernel/random/boot_id"), above.st_dev, above.st_ino})
       .dump();
+}
+
+// In the order of sending.
+auto staged_by_depth(const Path& within) {
+  std::map<int, std::vector<Path>, std::greater<>> by_depth;
+  for (fs::recursive_directory_iterator entry(within), end; entry != end; ++entry) {
+    const std::string name = entry->path().filename();
+    if (name.starts_with('.') || is_partial_path(entry->path()))
+      entry.disable_recursion_pending();
+    else if (entry->is_regular_file())
+      by_depth[name == "summary.json" ? -1 : entry.depth()].push_back(entry->path());
+  }
+  return by_depth;
 }
 
 void send_file(const Place& place, const Path& path, const std::string& name) {
@@ -86,17 +95,17 @@ S3Output::Staging::~Staging() {
 S3Output::S3Output(std::string_view address, const Path& staging, const Json& status,
                    const std::optional<Part>& part)
     : address_(place_address(address)),
+      writer_(part ? part->name() : "archive"),
       unguarded_(Place::open({address_, S3Settings::from_environment()})),
       place_(Place::open({address_, S3Settings::from_environment()},
                          {.before_change = [this] { require_turn(); }})),
-      staging_(fs::absolute(staging) /
-                   fmt::format("millrace-staging-{:016x}",
-                               checksum(bytes_of(address_ + " " + name_of_writer(part)))),
+      staging_(fs::absolute(staging) / fmt::format("millrace-staging-{:016x}",
+                                                   checksum(bytes_of(address_ + " " + writer_))),
                address_) {
   fs::remove_all(folder());
   create_folders(folder());
   claim(status, part);
-  turn_ = PlaceLock::try_take(*unguarded_, name_of_writer(part), seat_in(staging_.root));
+  turn_ = PlaceLock::try_take(*unguarded_, writer_, seat_in(staging_.root));
   if (!turn_) refuse_a_second_writer(address_);
   found_ = place_->list();
   note_ = note_in(text_in(*place_, kHistoryNote).value_or(""));
@@ -182,15 +191,43 @@ void refuse_a_used_prefix(const std::string& address) {
   fail<BadInput>("{} already holds files; give each export a prefix of its own", address);
 }
 
-void S3Output::send(const Path& within) const {
-  std::map<int, std::vector<Path>, std::greater<>> by_depth;
-  for (fs::recursive_directory_iterator entry(within), end; entry != end; ++entry) {
-    const std::string name = entry->path().filename();
-    if (name.starts_with('.') || is_partial_path(entry->path()))
-      entry.disable_recursion_pending();
-    else if (entry->is_regular_file())
-      by_depth[name == "summary.json" ? -1 : entry.depth()].push_back(entry->path());
+// A late request fails only if its file has changed. That leaves a file that this export does not
+// have, and one that it writes again as it was before an export with other choices.
+void S3Output::declare_export(const Json& choices) const {
+  std::set<std::string> staged, added;
+  for (const auto& [depth, paths] : staged_by_depth(folder()))
+    for (const Path& path : paths) staged.insert(path.lexically_relative(folder()));
+  const auto is_new = [&](const std::string& name) { return !found_.contains(name); };
+  const auto is_foreign = [&](const std::string& name) {
+    return is_new(name) && !staged.contains(name);
+  };
+  std::ranges::copy_if(staged, std::inserter(added, added.end()), is_new);
+  const std::string start = fmt::format(".turns/{}.from-", writer_);
+  const std::string own =
+      fmt::format("{}{:016x}", start, checksum(bytes_of(seat_in(staging_.root))));
+  for (const auto& [name, size] : found_) {
+    if (!name.starts_with(start) || name == own) continue;
+    const Json other = Json::parse(place_->read_whole(name));
+    if (!PlaceLock::has_ended(*place_, other.at("turn")) &&
+        (std::ranges::any_of(other.at("adds"), is_foreign) ||
+         (other.at("replaces") == true && other.at("choices") != choices)))
+      fail<BadInput>(
+          "an export of other files to {} has fallen silent, and may yet send one; run this in its "
+          "folder, or name another --out",
+          address_);
   }
+  const bool replaces =
+      std::ranges::any_of(found_, [](const auto& file) { return !file.first.starts_with('.'); });
+  const Json declared{{"format", 1},
+                      {"turn", turn_->file()},
+                      {"adds", added},
+                      {"replaces", replaces},
+                      {"choices", choices}};
+  place_->write_whole(own, bytes_of(declared.dump() + "\n"));
+}
+
+void S3Output::send(const Path& within) const {
+  const auto by_depth = staged_by_depth(within);
   if (by_depth.empty()) fail("{} was emptied before its files were sent", within.string());
   for (const auto& level : by_depth) {
     const std::vector<Path>& paths = level.second;

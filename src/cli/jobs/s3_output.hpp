@@ -49,6 +49,10 @@ class S3Output {
   // False for a file that may be of another history, since 0.4.0 archived it and kept no note.
   bool is_noted(const std::string& name) const { return !unnoted_.contains(name); }
 
+  // For an export that has staged all its files, with those choices. Throws BadInput if an earlier
+  // one may only be frozen, and could yet put a file beside them that does not belong.
+  void declare_export(const Json& choices) const;
+
   // Sends the files in `within`, which is `folder()` or lies below it, and then removes them here.
   // Hidden files stay. An index follows its parts, and summary.json comes last. A file that is not
   // noted is kept in `earlier` before another replaces it.
@@ -73,6 +77,7 @@ class S3Output {
   bool has_bytes_of(const Path& path, const std::string& name) const;
 
   std::string address_;
+  std::string writer_;
   std::unique_ptr<Place> unguarded_;  // for the claim and the turn
   std::unique_ptr<Place> place_;      // changes nothing once the turn is lost
   Staging staging_;

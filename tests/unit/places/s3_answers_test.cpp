@@ -28,7 +28,8 @@ Answer refusal(std::string to, int status, const char* code) {
 // Gives its answers in turn, and the last for good.
 class ScriptedServer {
  public:
-  explicit ScriptedServer(std::vector<Answer> answers) : answers_(std::move(answers)) {
+  explicit ScriptedServer(std::vector<Answer> answers, const PlaceOptions& options = {})
+      : answers_(std::move(answers)) {
     sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
     auto any = std::bit_cast<sockaddr>(address);
     socklen_t length = sizeof any;
@@ -37,7 +38,8 @@ class ScriptedServer {
       fail("cannot listen");
     ::setenv("no_proxy", "*", 1);
     const int port = ntohs(std::bit_cast<sockaddr_in>(any).sin_port);
-    place_ = Place::open({"s3://bucket/p", {.endpoint = fmt::format("http://127.0.0.1:{}", port)}});
+    place_ = Place::open({"s3://bucket/p", {.endpoint = fmt::format("http://127.0.0.1:{}", port)}},
+                         options);
     thread_ = std::thread([this] {
       while (const Descriptor caller{::accept(socket_.get(), nullptr, nullptr)})
         serve(caller.get());
@@ -109,6 +111,19 @@ TEST(S3Answers, AConditionalWriteThatLosesARaceGivesTheWinners) {
                                refusal("If-None-Match: *", 412, "PreconditionFailed"),
                                {"GET", 206, "theirs"}});
   EXPECT_EQ(text_of(server->write_if_absent("file", bytes_of("ours"))), "theirs");
+}
+
+TEST(S3Answers, AServerThatKnowsNoConditionsStillTakesAGuardedWrite) {
+  const Answer listing{"prefix=", 200,
+                       "<ListBucketResult><Contents><Key>p/file</Key><Size>1</Size><ETag>&quot;e"
+                       "&quot;</ETag></Contents></ListBucketResult>"};
+  for (const int status : {501, 412}) {
+    Index checks = 0;
+    ScriptedServer({listing, refusal("If-Match: \"e\"", status, "No"), listing, {"PUT"}},
+                   {.before_change = [&] { ++checks; }})
+        ->write_whole("file", bytes_of("data"));
+    EXPECT_EQ(checks, 2);
+  }
 }
 
 TEST(S3Answers, ADeniedKeyIsMissingIfTheListingLacksIt) {

@@ -1,0 +1,21 @@
+# A frozen writer to S3 landed its last request
+
+**Found by.** The model that fixed [the rest of its upload](frozen-s3-export-overwrites-its-successors-field.md).
+
+**How it showed.** With a request held up in a proxy, step 1's `final.h5` replaced step 2's after the successor had exited 0.
+
+**Cause.** Only the writer checked its turn, and before the request.
+
+**Fix.** The writer lists the file, then checks its turn, then sends `If-Match` or `If-None-Match`. Amazon's guide and SDK
+reference give these for a PUT and for the completion of an upload. SeaweedFS 4.18 answered 412 to both, and to a DELETE. The
+rightful writer lists again and repeats.
+
+**What lost, and what remains.** A condition cannot stop a file that the successor never writes, nor a change of one that it
+writes again with the old bytes. So each export declares its new files and its choices, and a successor from another folder is
+refused in those two cases. Undoing a late write could remove an equal file of the successor. A server that ignores or refuses
+conditions is as before.
+
+**Test.** `a_frozen_writers_last_request_leaves_its_successors_file` and the two after it, and
+`S3Answers.AServerThatKnowsNoConditionsStillTakesAGuardedWrite`.
+
+**Cost.** One listing for each file, and that refusal.
