@@ -1,6 +1,4 @@
 // When jobs are copied outside the cluster, and how they go on from those copies.
-#include <gtest/gtest-spi.h>
-
 #include "leader/target_model.hpp"
 #include "leader/weak_saves.hpp"
 
@@ -453,17 +451,21 @@ TEST_F(KeptCopies, ACopyOfTheClusterBeginsAPlaceOfItsOwn) {
   for (const auto& [name, datasets] : before) EXPECT_TRUE(target_.generations.contains(name));
 }
 
-TEST_F(KeptCopies, KnownIssueACopyThatCannotKnowItReplacesItsOriginalsGenerations) {
+TEST_F(KeptCopies, ACopyThatCannotKnowItLeavesItsOriginalsGenerations) {
   start();
   await_copy_of(200);
-  const std::string shared = target_.generations.rbegin()->first;
+  const auto shared = target_.generations;
   world_.records = leader::Records::maybe_old;  // as from a snapshot of the volume
   world_.replace_leader(1);
   world_.run_for(200);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(target_.generations.contains(shared)), "shared");
+  world_.records = leader::Records::current;
+  world_.replace_leader(1);
+  world_.run_for(200);
+  for (const auto& [name, datasets] : shared) EXPECT_TRUE(target_.generations.contains(name));
+  EXPECT_EQ(target_.generations.size(), shared.size() + 2);
 }
 
-TEST_F(KeptCopies, KnownIssueRecordsThatAnEarlierReleaseJoinedAreNotComputedAgain) {
+TEST_F(KeptCopies, RecordsThatAnEarlierReleaseJoinedAreComputedAgain) {
   start_saving_often(1000);
   await_copy_of(2);
   target_.denies_until = kForEver;
@@ -476,10 +478,43 @@ TEST_F(KeptCopies, KnownIssueRecordsThatAnEarlierReleaseJoinedAreNotComputedAgai
     file = leader::pack(dataset);
   }
   world_.replace_leader(0);
+  const auto before = results();
   replace_all_disks();
   target_.denies_until = 0;
   world_.run_for(1500);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(warnings(), "[]"), "joined with others");
+  EXPECT_EQ(warnings(), "[]");
+  expect_whole();
+  EXPECT_EQ(results(), before);
+}
+
+TEST_F(KeptCopies, JoinedRecordsThatAreNotFoundAfterAnAcceptedLossAreComputedAgain) {
+  start_saving_often(1000);
+  await_copy_of(2);
+  target_.denies_until = kForEver;
+  world_.run_until(job_, "finished", 1000);
+  world_.run_for(10);
+  const auto before = results();
+  Store backup = world_.store;
+  world_.submit(small_case(1, 10));
+  world_.run_for(30);
+  world_.replace_leader(1);
+  for (auto& [id, copies] : world_.store.written) backup.written[id].merge(copies);
+  world_.store = backup;
+  world_.seen.clear();
+  world_.follow(job_);
+  world_.run_until([&] { return world_.has_leader() && world_.leader().complaint(); }, 10);
+  world_.run_for(5);
+  for (auto& [name, machine] : world_.machines.all) {
+    world_.crash(machine);
+    machine.disk.clear();
+    world_.machines.start(machine);
+  }
+  ASSERT_EQ(world_.ask("accept-loss", "", {{"delete_saves", true}}).status, 200);
+  target_.denies_until = 0;
+  world_.run_for(1500);
+  EXPECT_EQ(warnings(), "[]");
+  expect_whole();
+  EXPECT_EQ(results(), before);
 }
 
 TEST_F(KeptCopies, RecordsThatMayBeOldHaveEachPlaceLookedAt) {

@@ -90,6 +90,7 @@ void tend_part(Cluster& cluster, const Job& job, Dataset& part) {
     return cluster.touch(part.id());
   }
   Split& split = cluster.splits.try_emplace(part.id(), Split{cluster.now}).first->second;
+  if (split.joined == part.id()) return;
   if (!split.rewrite) begin_try(cluster, split, part);
   if (cluster.now - split.since < kCallingSeconds ||
       (split.tries < kQuickTries && (split.rewrite || cluster.now < split.retry_at)))
@@ -122,10 +123,10 @@ void tend_splits(Cluster& cluster) {
   for (auto entry = cluster.splits.begin(); entry != cluster.splits.end();) {
     const Dataset* const part = find_committed(cluster, entry->first);
     // Joined records that are being written from a rebuild's pieces name themselves, in each round.
-    const bool is_rejoined =
-        entry->second.joined == entry->first && entry->second.since == cluster.now;
+    const bool is_rejoined = entry->second.joined == entry->first;
     const bool goes_on =
-        part != nullptr && part->next.kept && (part->next.era != cluster.era || is_rejoined);
+        part != nullptr && part->next.kept &&
+        (is_rejoined ? entry->second.since == cluster.now : part->next.era != cluster.era);
     if (!goes_on) end_try(cluster, entry->second);
     entry = goes_on ? std::next(entry) : cluster.splits.erase(entry);
   }

@@ -91,7 +91,7 @@ class Planner {
   // Records hold all that was recorded since the save before them, so there must be a save there.
   Step latest_beginning(const Dataset& target) const {
     if (target.id().kind == DatasetKind::save) return target.id().step - 1;
-    if (can_be_rejoined(cluster_, target)) return pieces_reach(cluster_, target);
+    if (term_that_joins(target.id())) return pieces_reach(cluster_, target);
     Step before = earliest_source(cluster_, job_);
     if (target.next.follows) return std::max(before, *target.next.follows);
     for (const Dataset* other : output_of(cluster_, job_))
@@ -133,10 +133,6 @@ class Planner {
 
   std::optional<Plan> plan_for(const Dataset& target) {
     const DatasetId& id = target.id();
-    if (term_that_joins(id) && !can_be_rejoined(cluster_, target)) {
-      obstacle_ = "they have been joined with others since they were recorded";
-      return std::nullopt;
-    }
     const Step begin_by = latest_beginning(target);
     if (term_that_joins(id) && begin_by == id.step) {
       obstacle_ = "their pieces are being joined";
@@ -175,7 +171,7 @@ class Planner {
     plan.settings.time.until_converged.reset();
     plan.settings.resources = {};
     const bool is_joined = term_that_joins(target.id()).has_value();
-    if (is_joined && until > target.next.follows)
+    if (is_joined && until > joined_after(cluster_, target))
       plan.settings.checkpoint = {.every_steps = until.value};  // for as few pieces as fit
     if (until != target.id().step) return plan;
     for (const Dataset* each : lost_)

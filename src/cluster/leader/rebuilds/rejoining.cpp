@@ -1,6 +1,7 @@
 #include "cluster/leader/rebuilds/rejoining.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/kept_copies.hpp"
 #include "cluster/leader/data/rewrites.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
@@ -15,8 +16,9 @@ constexpr Index kMostTries = 12;  // of writing the shards from one set of piece
 std::vector<const Dataset*> pieces_of(const Cluster& cluster, const Job& rebuild,
                                       const Dataset& joined) {
   std::vector<const Dataset*> pieces = output_of(cluster, rebuild);
+  const Step after = joined_after(cluster, joined);
   std::erase_if(pieces, [&](const Dataset* piece) {
-    return piece->id().step <= joined.next.follows || piece->id().step > joined.id().step;
+    return piece->id().step <= after || piece->id().step > joined.id().step;
   });
   return pieces;
 }
@@ -24,8 +26,7 @@ std::vector<const Dataset*> pieces_of(const Cluster& cluster, const Job& rebuild
 std::vector<Dataset*> lost_joins(Cluster& cluster, const Job& rebuild) {
   std::vector<Dataset*> lost;
   for (const DatasetId& id : kept_datasets(cluster, rebuild.shown_id(), DatasetKind::records))
-    if (Dataset& dataset = cluster.datasets.at(id);
-        can_be_rejoined(cluster, dataset) && is_unreadable(dataset))
+    if (Dataset& dataset = cluster.datasets.at(id); term_that_joins(id) && is_unreadable(dataset))
       lost.push_back(&dataset);
   return lost;
 }
@@ -47,6 +48,7 @@ void write_shards(Cluster& cluster, Job& rebuild, Dataset& joined,
       "its planes and probes before step {} have been computed again, and are being joined",
       joined.id().step);
   Split& work = cluster.splits[joined.id()];
+  if (work.rewrite && work.joined != joined.id()) return;  // a later join may yet give them
   work.joined = joined.id();
   work.since = cluster.now;
   if (!work.rewrite) {
@@ -73,12 +75,26 @@ void write_shards(Cluster& cluster, Job& rebuild, Dataset& joined,
 
 }  // namespace
 
-bool can_be_rejoined(const Cluster& cluster, const Dataset& dataset) {
-  return term_that_joins(dataset.id()) && dataset.next.follows && dataset.next.era == cluster.era;
+// 0.4.0 did not store it. But nothing was recorded between the job's earlier records and their
+// first part, so any save there will do. The checksums refute a wrong choice.
+Step joined_after(const Cluster& cluster, const Dataset& joined) {
+  if (joined.next.follows) return *joined.next.follows;
+  const Job& job = cluster.jobs.at(joined.id().job);
+  Step after;
+  const auto consider = [&](DatasetKind kind, Step step) {
+    if (kind == DatasetKind::records && step < first_part_of(joined.next))
+      after = std::max(after, step);
+  };
+  consider(DatasetKind::records, earliest_source(cluster, job));
+  for (const Dataset* other : output_of(cluster, job)) consider(other->id().kind, other->id().step);
+  for (const Receipt& receipt : job.progress().receipts) consider(receipt.kind, receipt.through);
+  for (const auto& [id, is_given_up] : cluster.lost_datasets)
+    if (id.job == job.id) consider(id.kind, id.step);
+  return after;
 }
 
 Step pieces_reach(const Cluster& cluster, const Dataset& joined) {
-  Step reach = joined.next.follows.value();
+  Step reach = joined_after(cluster, joined);
   for (const auto& [id, job] : cluster.jobs) {
     if (!job.is_rebuild() || job.deleted || job.shown_id() != joined.id().job) continue;
     for (const Dataset* piece : pieces_of(cluster, job, joined)) reach = piece->id().step;

@@ -7,8 +7,8 @@
 
 namespace millrace::leader {
 
-// False for any other dataset, and for joined records that do not say where they begin.
-bool can_be_rejoined(const Cluster& cluster, const Dataset& dataset);
+// The step of the save after which they begin.
+Step joined_after(const Cluster& cluster, const Dataset& joined);
 
 // The step after which their next piece begins. It is their own once they have them all.
 Step pieces_reach(const Cluster& cluster, const Dataset& joined);
