@@ -94,11 +94,22 @@ await_notice() {
   done
   trap '' TERM
   : > "$MILLRACE_CLUSTER/notices/$HOSTNAME.$$"
+  touch "$data/notice-of-${MILLRACE_CLUSTER##*/}" || true
   have_nodes_had_notice || { sleep 1 && have_nodes_had_notice; } || return 0
   [ -s "$MILLRACE_CLUSTER/job" ] || return 0
   job=$(< "$MILLRACE_CLUSTER/job")
   millrace pause "$job" > /dev/null || true
   take_parts "$round" "$count" pack "$job" --out "$folder"
+}
+
+# Likewise, to remove the saves once the script has said that a pack has the last. Until the notice
+# it looks only at its own disk.
+await_release() {
+  note_pid "$1" release
+  until [[ -e $1/notice-of-${MILLRACE_CLUSTER##*/} && -e $MILLRACE_CLUSTER/released ]]; do sleep 1; done
+  rm "$1/release.pid"
+  end_processes "$1"
+  rm -rf "$1"
 }
 
 if [ -n "${MILLRACE_SLURM_NODE:-}" ]; then
@@ -154,8 +165,11 @@ exists() {
   [ "$answer" = yes ]
 }
 
-# If a note in FOLDER names this path as its folder, then FOLDER is a copy.
-is_another_folder() { [ -e "$1" ] && [ ! "$1" -ef "$out" ]; }
+# If a note in FOLDER names this path as its folder, then FOLDER is a copy. Under a second mount,
+# only this job's mark shows that it is FOLDER itself.
+is_another_folder() {
+  [ -e "$1" ] && [ ! "$1" -ef "$out" ] && ! grep -qsxF -- "$out" "$1/.used-by-$task"
+}
 
 # number_in_status [OBJECT] MEMBER prints that number of the job's status, or fails. The depth of a
 # line tells the member from those of the same name elsewhere.
@@ -372,11 +386,20 @@ start_cluster() {
   (trap - TERM && exec "${on_nodes[@]}" "$self" await_notice "$data" \
     "$rounds/last" "$parts" "$out/pack.partial/last") &
   notice_step=$!
+  "${on_nodes[@]}" "$self" await_release "$data" &
+  release_step=$!
   await has_workers "$workers" || { say "too few workers have started" && exit 1; }
+}
+
+release_saves() {
+  local patience=$((SECONDS + 10))
+  touch "$MILLRACE_CLUSTER/released" || return 0
+  while is_alive "${release_step:-}" && ((SECONDS < patience)); do sleep 0.2; done
 }
 
 stop_cluster() {
   trap - EXIT
+  if ((!has_unpacked_save)) && have_nodes_had_notice && is_slurm_ending_it; then release_saves; fi
   on_living_nodes "$self" end_processes "$data"
   { jobs -p | xargs -r kill -KILL || true; wait || true; } 2> /dev/null
   if ((has_unpacked_save)); then
@@ -525,6 +548,7 @@ export_all() {
     while is_alive "$exporter" && (($(date +%s) < end - 60)); do sleep 0.2; done
     if kill -KILL "$exporter" 2> /dev/null; then
       status=124
+      on_nodes=(timeout --signal=KILL 15 "${on_nodes[@]}")  # a hung node must not cost the requeue
       return
     fi
   fi

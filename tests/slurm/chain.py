@@ -125,6 +125,7 @@ def check_notices(folder):
     assert fact(job, "JobState") == "CANCELLED"
     after = sorted(out.glob("pack/*.data"))
     assert len(after) == 4 and after != before
+    assert not list(folder.glob(f"scratch-*/millrace-{job}"))
     print(f"Notices at steps {first}, {second}, {third} and {fourth} each gave a pack")
 
 

@@ -34,7 +34,7 @@ export SLURM_STEP_NUM_TASKS=$(wc -w <<< "$nodes") SLURM_PROCID=-1
 for node in $nodes; do
   ((++SLURM_PROCID))
   [[ $node != "${ABSENT:-}" || $2 != take_parts ]] || continue
-  [[ $SLURM_PROCID != "${HUNG:-}" || $2 != take_parts ]] || { sleep inf & continue; }
+  [[ $SLURM_PROCID != "${HUNG:-}" || $2 != "${HUNG_IN:-take_parts}" ]] || { sleep inf & continue; }
   own=()
   [[ $2 != worker ]] || own=(--name "node-${node#*:}" --threads 1)
   "${@/#$TMPDIR/$TMPDIR/$node}" "${own[@]}" &
@@ -152,6 +152,7 @@ def test_sigterm_gives_a_pack_of_every_step_by_parts(allocation, case, tmp_path,
     assert [line.split()[0] for line in parts_moved(tmp_path, "pack")] == ["1/3", "2/3", "3/3"]
     assert len(read_rows(out / "results")) >= shown
     assert (tmp_path / "requests").exists() != (tmp_path / "ending").exists()
+    wait_until(lambda: not list(tmp_path.glob("scratch/*/millrace-*")), 30)
     if whom != "the script":
         return
     end = len(read_rows(out / "results")) + 3000
@@ -294,6 +295,28 @@ def test_a_copy_is_not_in_use_by_the_originals_job(allocation, case, tmp_path):
     shutil.copytree(tmp_path / "out", tmp_path / "copy")
     assert status_of(allocation(case(), tmp_path / "out", SLURM_JOB_ID="8", LIVING="7")) == 2
     assert status_of(allocation(case(), tmp_path / "copy", SLURM_JOB_ID="8", LIVING="7")) == 0
+
+
+def test_a_folder_under_a_second_mount_is_in_use_all_the_same(allocation, case, tmp_path):
+    """The link stands for such a mount, which has the same files and another device number."""
+    out, mount = tmp_path / "out", tmp_path / "mount"
+    for folder in out, mount:
+        folder.mkdir()
+    (mount / ".used-by-7").symlink_to(out / ".used-by-7")
+    (out / ".used-by-5").write_text(f"{mount}\n")
+    assert status_of(allocation(case(), out, LIVING="5")) == 2
+    assert (out / ".used-by-5").exists()
+
+
+def test_a_hung_node_does_not_cost_the_requeue_of_a_cut_export(allocation, case, tmp_path):
+    for name in "slow", "commands":
+        (tmp_path / name).touch()
+    script = allocation(case(), tmp_path / "out", "2h", "--steps", "2000",
+                        HUNG="2", HUNG_IN="end_processes")
+    wait_until(lambda: "export" in (tmp_path / "commands").read_text())
+    script.send_signal(signal.SIGUSR1)
+    assert status_of(script) > 3
+    assert (tmp_path / "requests").read_text() == "requeue 7\n"
 
 
 def test_nothing_in_the_results_is_deleted(allocation, case, tmp_path):
