@@ -1,11 +1,16 @@
-# `pack` is refused after many restarts
+# `pack` refused to replace its pack after 100 attempts
 
-**Found by.** A model that tested the fixes of packs.
+**Found by.** A model that tested the fixes. It was in no release.
 
-**How it showed.** After 101 attempts, `pack` refused to replace the job's own earlier pack, though nothing had been restored.
+**How it showed.** It exited 2, with no restore and nothing lost.
 
-**Cause.** `accounts_for_output` takes an attempt that has left the history of 100 for a restore. It then compares the output's checksums, which differ after a join or an archive.
+**Cause.** An attempt that had left the history counted as a restore.
 
-**Fix.** None yet. The check stays, since without it a pack's only snapshots could be lost.
+**Fix.** The record keeps the date and first save of 5,000 attempts.
 
-**Test.** `test_a_pack_is_replaced_after_a_hundred_attempts`, which is expected to fail.
+**What lost, and what remains.** Trusting a forgotten attempt would delete on a guess. So after 5,000 it still asks for another
+folder.
+
+**Test.** `a_pack_is_replaced_after_a_hundred_attempts`.
+
+**Cost.** About 14 bytes of the attempt's record for each attempt past 100.

@@ -6,8 +6,6 @@ Those that were reproduced and fixed have their files in [../bugs](../bugs).
 
 - A request id is forgotten when its job is deleted. Scripts may rely on using it again, and the manual now says so. A
   late try of the very request that made the job is refused.
-- A `pack` that is killed just after it has written its index leaves the replaced pack's data file. The new pack is whole, and
-  the file only takes room.
 - A pack's stored settings are checked only as far as the coordinators need. A forged one may end its own solvers, which are
   processes of that job alone, and the job then fails and says why.
 - An order is made anew for as long as others to the same job come first. One `amend` took 14 s under a stream of them. It takes

@@ -14,7 +14,7 @@
 | The Slurm script repeats `extend`, which removes an `until_converged` that was just met | Fixed with [slurm-does-not-requeue-if-time-ends-during-the-export](../bugs/slurm-does-not-requeue-if-time-ends-during-the-export.md) |
 | An export that lists no snapshots still locks `snapshots/` | Meant. The folder's archived snapshots may be of a flow that was given up |
 | After a rollback, abandoned records stay in a folder if an archive has freed the true ones | Reproduced and fixed: [lost-flow-stays-if-an-archive-took-the-true-records](../bugs/lost-flow-stays-if-an-archive-took-the-true-records.md) |
-| Saves stay in `$TMPDIR` after `scancel`, or once Slurm has dropped a node | Seen under Slurm 22.05, and not changed. They only take room, on disks that a site clears after a job |
+| Saves stay in `$TMPDIR` after `scancel`, or once Slurm has dropped a node | [The first is fixed](../bugs/leftovers-of-pack-and-scancel.md). Nothing can run on a dropped node |
 | `inflow` uses a plane that was dropped early, if no other across x goes on | Seen once. No wrong number: it prints the span that it wrote |
 | A `watch` or `archive` that waits on a run whose folder is then renamed stays on the old ports | [Fixed](../bugs/small-faults-of-a-runs-folder.md) |
 | An empty `place.json` stops `run` with "is damaged" | [Fixed](../bugs/small-faults-of-a-runs-folder.md) |
@@ -25,5 +25,5 @@
 | A scalar's `noise` is added to a stored start too | Meant, as the manual says |
 | `export 180` takes a run's folder that is named with digits for a job's id | [Fixed](../bugs/small-faults-of-a-runs-folder.md) |
 | Ctrl-C on `run` in a pipe, or a closed terminal, saves but exits 1 | [Fixed](../bugs/small-faults-of-a-runs-folder.md) |
-| `Results.diagnostics()` needs `summary.json`, which a first run has yet to write; a set of probes with no records at first may be numbered differently in two folders | By reading only |
+| `Results.diagnostics()` needs `summary.json`, which a first run has yet to write; a set of probes with no records at first may be numbered differently in two folders | The first by reading only. [The second is fixed](../bugs/probes-are-numbered-differently-in-two-folders.md) |
 | In S3, running a finished part again can spoil an export | No bug, by reading. That begins a new export of a later save, as in a folder. The field gives an error, and no wrong value, until the other parts follow. A job that has gone back instead is refused |

@@ -249,7 +249,6 @@ def test_a_pack_gives_up_output_only_if_its_user_has(start_cluster, case, tmp_pa
     assert cluster.status(unpack(cluster, pack))["saved_step"] == 20
 
 
-@pytest.mark.xfail(strict=True, reason="an attempt that has left the history counts as a restore")
 def test_a_pack_is_replaced_after_a_hundred_attempts(start_cluster, case, tmp_path):
     cluster = start_cluster(workers=1)
     job = cluster.submit(case(time={"steps": 5}, output={"probes": [[1.0, 0.0, 1.0]]}))
@@ -259,3 +258,20 @@ def test_a_pack_is_replaced_after_a_hundred_attempts(start_cluster, case, tmp_pa
     for steps in range(6, 107):
         extend(cluster, job, steps)
     cluster.command("pack", job, "--out", tmp_path / "pack")
+    assert cluster.status(unpack(cluster, tmp_path / "pack"))["saved_step"] == 106
+
+
+def test_a_pack_removes_what_a_killed_one_had_replaced(start_cluster, case, tmp_path):
+    cluster, pack = start_cluster(workers=1), tmp_path / "pack"
+    job = cluster.submit(case(time={"steps": 5}))
+    cluster.wait_for(job)
+    cluster.command("pack", job, "--out", tmp_path / "first")
+    extend(cluster, job, 6)
+    cluster.command("pack", job, "--out", pack)
+    (pack / "part-1-of-1.mine.data").touch()
+    names = set(pack.glob("part-*"))
+    for path in tmp_path.glob("first/part-*.*.*"):
+        shutil.move(path, pack)
+    assert len(set(pack.glob("part-*"))) == len(names) + 2
+    cluster.command("pack", job, "--out", pack)
+    assert set(pack.glob("part-*")) == names

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <regex>
+
 #include "base/build.hpp"
 #include "base/lanes.hpp"
 #include "case/packed_rows.hpp"
@@ -63,10 +65,16 @@ bool has_led_to(const PackIndex& old, const Path& folder, HeldJob& job, Step ste
   return packed == own;
 }
 
-// The attempts up to the pack, as a status lists them.
-Json history_of(const PackIndex& index) {
-  if (!index.records.contains("attempt")) return Json::array();
-  return parse_cbor(index.records.at("attempt").get_binary()).at("record").at("history");
+// As much of the job's status as tells its way to the pack, from further back than a status does.
+Json status_in(const PackIndex& index) {
+  Json history = Json::array();
+  if (index.records.contains("attempt")) {
+    const Json attempt = parse_cbor(index.records.at("attempt").get_binary()).at("record");
+    for (const Json& each : attempt.value("before_history", Json::array()))
+      history.push_back({{"date", each.at(0)}, {"from_step", each.at(1)}});
+    for (const Json& each : attempt.at("history")) history.push_back(each);
+  }
+  return {{"history", history}, {"saved_step", index.step}};
 }
 
 // By their contents, since another attempt gives the same output another name.
@@ -81,9 +89,8 @@ auto output_of(const PackIndex& index) {
 
 // A job that has only gone on lacks just what its user has let go. One that has repeated the steps
 // may have been asked for other output.
-bool accounts_for_output(const PackIndex& old, const PackIndex& index, const Json& status) {
-  const Json then{{"history", history_of(old)}, {"saved_step", old.step}};
-  return has_only_gone_on(status, note_up_to(old.step, then)) ||
+bool accounts_for_output(const PackIndex& old, const PackIndex& index) {
+  return has_only_gone_on(status_in(index), note_up_to(old.step, status_in(old))) ||
          std::ranges::includes(output_of(index), output_of(old));
 }
 
@@ -201,6 +208,15 @@ std::vector<PackedRows> write_rows(HeldJob& job, const Path& path) {
   return runs;
 }
 
+// Those of the pack that it has replaced, and any that a killed command has left. Without their
+// index, nothing can read them.
+void remove_unindexed_files(const PackIndex& index, const Path& folder) {
+  static const std::regex kName(R"(part-1-of-1\.[0-9a-f]{16}\.(data|rows))");
+  const Path own = index.data_path(folder).stem();
+  for (const Path& path : std::vector<Path>(fs::directory_iterator(folder), {}))
+    if (path.stem() != own && std::regex_match(path.filename().string(), kName)) fs::remove(path);
+}
+
 Step pack_held(HeldJob& held, const Path& folder, const Part& part, const FolderLock& lock) {
   PackIndex index = index_of(held, part);
   const std::optional<PackIndex> replaced = pack_to_replace(index, folder);
@@ -209,7 +225,7 @@ Step pack_held(HeldJob& held, const Path& folder, const Part& part, const Folder
         "{} holds a pack of job {} at step {}, with steps that this cluster's job does not have; "
         "name another --out, or remove it",
         folder.string(), replaced->job, replaced->step);
-  if (replaced && !accounts_for_output(*replaced, index, held.status()))
+  if (replaced && !accounts_for_output(*replaced, index))
     fail<BadInput>(
         "{} holds a pack of job {} at step {}, which may have the only copy of some snapshots, "
         "planes or probes; name another --out, or remove it",
@@ -222,9 +238,8 @@ Step pack_held(HeldJob& held, const Path& folder, const Part& part, const Folder
   }
   if (part.number == 1) index.rows = write_rows(held, index.rows_path(folder));
   index.write(folder);
-  if (replaced)
-    for (const Path& path : {replaced->data_path(folder), replaced->rows_path(folder)})
-      fs::remove(path);
+  lock.require_held();
+  if (part.count == 1) remove_unindexed_files(index, folder);
   return index.step;
 }
 

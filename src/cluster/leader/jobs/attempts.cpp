@@ -16,6 +16,7 @@ namespace millrace::leader {
 namespace {
 
 constexpr std::size_t kLongestHistory = 100;
+constexpr std::size_t kMostBeforeHistory = 4900;
 constexpr std::size_t kMostLineages = 1000;
 constexpr double kLongestBackoffSeconds = 30;
 constexpr Index kFailuresShownAsPause = 3;
@@ -168,6 +169,9 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Debts debts) {
   progress.departed.reset();
   progress.abandoned = Step{};
   progress.started = progress.started.value_or(cluster.date);
+  if (attempt.history.size() >= kLongestHistory)
+    append_bounded(attempt.before_history, {attempt.history[0].date, attempt.history[0].from_step},
+                   kMostBeforeHistory);
   append_bounded(attempt.history,
                  {progress.attempt, cluster.date, attempt.from,
                   std::ssize(std::unordered_set(crew.workers.begin(), crew.workers.end())),

@@ -28,8 +28,8 @@ MILLRACE_JSON(End, end_time, steps, until_converged)
 MILLRACE_JSON(Recipe, after, author, settings, sizes)
 MILLRACE_JSON(AttemptRecord, agreed, recipes, until, shown_with, end, began, layout, members,
               arithmetic, revision, from, replay_to, passed, lenders, losers, own_workers,
-              is_for_a_pause, lineages, history, takeovers, takeover, past_takeovers, shown_by,
-              refuted)
+              is_for_a_pause, lineages, history, before_history, takeovers, takeover,
+              past_takeovers, shown_by, refuted)
 MILLRACE_JSON(Ticket, number, asked, overtaken)
 MILLRACE_JSON(JobEvent, number, state, reason)
 MILLRACE_JSON(PartlyFilled, folder, save, parts)

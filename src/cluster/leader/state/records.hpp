@@ -182,6 +182,7 @@ struct AttemptRecord {
   bool is_for_a_pause = false;  // so it did not go through the queue
   std::vector<Lineage> lineages;
   std::vector<AttemptSummary> history;
+  std::vector<std::pair<double, Step>> before_history;  // the date and first save of each
   std::optional<Author> shown_by;  // of the rows up to `replay_to`, if that is another
   Step agreed;                     // earlier attempts like it gave those up to here, from its save
   // With which an earlier attempt had the layout of those rows, and did not give them.
