@@ -33,6 +33,11 @@ def test_stresses_are_drawn_under_the_usual_headings(draw, heading, row):
     assert figures["Mean velocity"] == [11] and said == ""
 
 
+def test_a_heading_outlasts_many_remarks_that_mention_y_plus(draw):
+    remarks = "".join(f"# probe {n} was moved along y+ by hand\n" for n in range(300))
+    assert draw(f"y_plus,u_mean\n{remarks}15,11\n")[0]["Mean velocity"] == [11]
+
+
 def test_a_budget_is_that_of_k_only_if_the_files_name_says_so(draw):
     signed = "# y y+ dissip produc p-strain\n0.1 15 -0.125 0.25 0\n"
     positive = "% y/delta y^+ Production Viscous_Dissipation\n0.1 15 0.25 0.125\n"

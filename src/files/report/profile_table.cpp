@@ -132,13 +132,22 @@ bool is_y_plus(std::string_view word) {
          column_headed(word, "").value_or(ColumnName{}).name == "y_plus";
 }
 
-// Each way of splitting `line` by which it names y_plus.
-void add_headings(std::string_view line, std::vector<Heading>& headings) {
-  if (line.size() > kLongestHeading) return;
+// Adds each way of splitting `line` by which it names y_plus, and returns whether there is one. It
+// replaces any earlier heading that would fit just the same rows.
+bool add_headings(std::string_view line, std::vector<Heading>& headings) {
+  if (line.size() > kLongestHeading) return false;
   if (is_comment(line)) line = trimmed(line, "#% \t");
-  for (auto separators = kSeparators.rbegin(); separators != kSeparators.rend(); ++separators)
-    if (Fields names = fields_of(line, *separators); std::ranges::any_of(names, is_y_plus))
-      headings.push_back({std::move(names), *separators});
+  bool has_added = false;
+  for (auto separators = kSeparators.rbegin(); separators != kSeparators.rend(); ++separators) {
+    Fields names = fields_of(line, *separators);
+    if (std::ranges::none_of(names, is_y_plus)) continue;
+    std::erase_if(headings, [&](const Heading& each) {
+      return each.names.size() == names.size() && each.separators == *separators;
+    });
+    headings.push_back({std::move(names), *separators});
+    has_added = true;
+  }
+  return has_added;
 }
 
 [[noreturn]] void refuse_unnamed(std::string_view row, const Path& path) {
@@ -289,11 +298,10 @@ WallProfiles read_wall_profiles(const Path& path) {
     if (trimmed(line, ",; \t\"").empty()) continue;
     if (headings.size() > kMostHeadings)
       headings.erase(headings.begin(), headings.end() - kMostHeadings / 2);
-    const std::size_t known = headings.size();
-    if (!heading || line.find_first_of("yY") != std::string_view::npos)
-      add_headings(line, headings);
+    const bool may_be_heading = (!heading || line.find_first_of("yY") != std::string_view::npos) &&
+                                add_headings(line, headings);
     if (heading && is_comment(line)) comments.push_back(line);
-    if (headings.size() > known || is_comment(line) || (!heading && !has_number(line))) continue;
+    if (may_be_heading || is_comment(line) || (!heading && !has_number(line))) continue;
     if (!heading && headings.empty()) {
       unnamed = line;
       const Fields words = fields_of(line, ",; \t");
