@@ -41,3 +41,7 @@ snapshot listed, which was a known issue.
 
 Output with no receipt stays listed after a restore (`ArchivedSince.KnownIssue`). The leader then sees exactly what it sees in
 `ArchivedSince.IsNotWhatHasMovedToWorkersThatAreOff`, where dropping it loses data. So no rule of the leader's can serve both.
+
+`export` was thought to wait for it without end. On two and on five workers, with the receipts removed, `export`, `pack` and `archive`
+each failed within 10 s, but named only a missing shard. They now name the output, and the request that gives it up
+(`an_export_says_how_to_do_without_output_that_has_gone`). Leaving it out with status 0 would pass a partial export for a whole one.

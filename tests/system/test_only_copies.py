@@ -1,8 +1,10 @@
 """The cluster lets go only of what `archive` has written, or compared, at the destination."""
 
 import contextlib
+import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -11,6 +13,7 @@ import h5py
 import numpy as np
 import pytest
 
+from api import Api
 from cluster import background, wait_until
 from s3_server import running_s3_server
 from test_results_in_s3 import extend, fetch
@@ -106,6 +109,17 @@ def test_probes_that_a_restored_job_takes_more_often_are_written(cluster, tmp_pa
         assert list(probes["step"]) == [5, 10, 15, *range(20, 41)]
 
 
+def test_probes_with_no_records_at_first_have_one_number_in_every_folder(cluster, tmp_path):
+    for steps, x in (22, 2), (30, 3), (40, 2):
+        cluster.command("amend", 1, "--set", f"output.probes=[[{x}, 0, 1]]",
+                        "--set", "output.probe_every_steps=9")
+        extend(cluster, steps)
+        cluster.export(1, tmp_path / "often")
+    cluster.export(1, tmp_path / "once")
+    for name in "probes_2.h5", "probes_3.h5":
+        assert arrays(tmp_path / "often" / name) == arrays(tmp_path / "once" / name)
+
+
 def test_an_archive_does_not_follow_another_job_of_the_same_id(cluster, case, tmp_path):
     cluster.command("extend", 1, "--steps", 10**5)
     cluster.command("pause", 1)
@@ -120,6 +134,17 @@ def test_an_archive_does_not_follow_another_job_of_the_same_id(cluster, case, tm
         archive.send_signal(signal.SIGCONT)
         assert "has given its id to another" in archive.communicate(timeout=120)[1]
     assert cluster.status(1)["snapshots"] == [15]
+
+
+def test_an_export_says_how_to_do_without_output_that_has_gone(cluster, tmp_path):
+    """So it is for restored records, if no worker has the receipt of what was archived since."""
+    cluster.down()
+    for folder in list(cluster.folder.glob("nodes/*/storage/save-1-*-15")):
+        shutil.rmtree(folder)
+    said = cluster.up().command("export", 1, "--out", tmp_path / "out", status=1).stderr
+    body, path = re.search(r"snapshot of step 15.* send (\{.*\}) to (\S+)", said).groups()
+    assert Api.leader(cluster).post(path, json.loads(body))[0] == 200
+    assert (cluster.export(1, tmp_path / "out") / "summary.json").exists()
 
 
 def output_in(folder, with_earlier=False):

@@ -480,6 +480,10 @@ Directory Leader::unheard() const {
   return directory;
 }
 
+std::string Leader::way_to_do_without(const DatasetId& id) const {
+  return leader::way_to_do_without(state_->cluster, id);
+}
+
 bool Leader::may_be_made_again(const DatasetId& id) const {
   return leader::may_be_made_again(state_->cluster, id);
 }

@@ -91,6 +91,7 @@ class Leader {
   Directory unheard() const;
   // Whether a client that finds too few copies of it does well to wait.
   bool may_be_made_again(const DatasetId& id) const;
+  std::string way_to_do_without(const DatasetId& id) const;
   std::optional<DatasetAccess> dataset(const DatasetId& id) const;
 
  private:

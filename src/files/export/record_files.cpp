@@ -175,8 +175,13 @@ ProbeSets export_records(JobResults& job, const FolderLock& lock, std::optional<
     name(series);
     if (has_records(series, lock)) update_plane(job, series, lock);
   }
-  // So that a set of probes has one number in every folder too.
+  // So that a set of probes has one number in every folder too, they go by their first records.
   ProbeSets sets = job.archived_probes();
+  std::ranges::stable_sort(probes, {}, [](const Series& series) {
+    for (const Stretch& stretch : series.stretches)
+      if (series.path.empty() && !stretch.instants.empty()) return stretch.instants[0].step;
+    return Step(-1);
+  });
   for (auto& series : probes) {
     judge(series, compare_probes);
     if (!has_records(series, lock)) continue;

@@ -223,7 +223,9 @@ HttpResponse read_box(const Call& call) {
     if (call.leadership.view(
             [&](const Leader& leader) { return leader.may_be_made_again(access.manifest->id); }))
       return postponed(error);
-    throw;
+    throw Unreadable(error.what() + call.leadership.view([&](const Leader& leader) {
+      return leader.way_to_do_without(access.manifest->id);
+    }));
   }
   report_damage();
   return {200, std::move(values), kBinaryType};

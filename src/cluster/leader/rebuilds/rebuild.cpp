@@ -347,6 +347,15 @@ bool may_be_made_again(const Cluster& cluster, const DatasetId& id) {
          std::ranges::count(recoverable_datasets_of(cluster, *job), id, &Dataset::id) > 0;
 }
 
+std::string way_to_do_without(const Cluster& cluster, const DatasetId& id) {
+  const Job* const job = find(cluster.jobs, id.job);
+  const Dataset* const lost = find(cluster.datasets, id);
+  if (job == nullptr || lost == nullptr || !lost->next.kept || job->progress().save == id)
+    return "";
+  return fmt::format("; so job {} lacks {}, which an archive may have{}", id.job,
+                     name_of(*job, *lost), how_to_forget(id));
+}
+
 std::string prospect_of(const Cluster& cluster, const DatasetId& save) {
   const Job* const job = find(cluster.jobs, save.job);
   if (job == nullptr || !job->loss.since) return "";

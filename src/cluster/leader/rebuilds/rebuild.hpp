@@ -23,5 +23,7 @@ std::string prospect_of(const Cluster& cluster, const DatasetId& save);
 // Whether a rebuild, a fetch, a split or a repair is about to give that dataset back, if it is
 // lost. The leader need not have noticed the loss yet.
 bool may_be_made_again(const Cluster& cluster, const DatasetId& id);
+// To add to a sentence that says that it cannot be read. Empty unless it is output.
+std::string way_to_do_without(const Cluster& cluster, const DatasetId& id);
 
 }  // namespace millrace::leader
