@@ -242,7 +242,8 @@ def test_a_restored_cluster_leaves_later_copies_as_they_are(start_cluster, case,
     shutil.copytree(cluster.folder, tmp_path / "backup")
     extend(cluster.up(), job, 40)
     later = kept_at_rest(cluster, job)
-    names = settled_names(folder, later)
+    wait_until(lambda: not list(Path(later["place"]).glob("*.claim")))  # nothing else is to go
+    names = folder.names(later["place"])
     extend(restore(cluster, tmp_path / "backup"), job, 30)
     assert kept_at_rest(cluster, job)["place"] != later["place"]
     assert folder.names(later["place"]) == names
