@@ -326,8 +326,9 @@ def test_a_frozen_writers_last_request_leaves_its_successors_file(
 def test_an_export_is_refused_if_a_frozen_one_could_add_a_field_to_it(server, cluster):
     with frozen_export(server, cluster, 1, "bucket/fewer", b"PUT"):
         extend(cluster, 21)
-        assert "may yet" in cluster.command("export", 1, "--out", "s3://bucket/fewer",
-                                            "--no-fields", env=server.environment(), status=2).stderr
+        done = cluster.command("export", 1, "--out", "s3://bucket/fewer", "--no-fields",
+                               env=server.environment(), status=2)
+        assert "may yet" in done.stderr
 
 
 def test_a_writer_replaces_a_file_that_arrives_just_before_its_own(server, cluster):
