@@ -73,24 +73,25 @@ class PartitionedSolver final : public WallNormalSolver {
     for (Index port = own_ports_.begin; port < own_ports_.end; ++port) weigh_pairs(port);
   }
 
-  void solve(const View& spectrum) override {
+  void solve(const View& spectrum, RunningSum& sum) override {
     const Range interior = system_.interior_of(team_.x_place());
-    systems_.for_each_piece(spectrum, interior.begin, loops_,
+    systems_.for_each_piece(spectrum, interior.begin, loops_, sum,
                             [&](const SweptLines& lines, double*) {
                               condense_lines(systems_.y.part(interior), lines);
                             });
-    join_slabs(spectrum);
-    systems_.solve(spectrum, interior, loops_);
+    join_slabs(spectrum, sum);
+    systems_.solve(spectrum, interior, loops_, sum);
   }
 
  private:
-  void join_slabs(const View& spectrum) {
+  void join_slabs(const View& spectrum, RunningSum& sum) {
     const Profile::Phase phase(team_.profile, "pressure: join slabs");
     if (most_shared_ > 0) send_to_owners(spectrum);
     for (Index port = own_ports_.begin; port < own_ports_.end; ++port) send_pairs(spectrum, port);
     if (most_shared_ > 0) solve_owned();
-    for (Index port = own_ports_.begin; port < own_ports_.end; ++port) solve_pairs(spectrum, port);
-    if (most_shared_ > 0) receive_from_owners(spectrum);
+    for (Index port = own_ports_.begin; port < own_ports_.end; ++port)
+      solve_pairs(spectrum, port, sum);
+    if (most_shared_ > 0) receive_from_owners(spectrum, sum);
   }
 
   double* value(const View& spectrum, Index port, Index bundle) const {
@@ -167,11 +168,13 @@ class PartitionedSolver final : public WallNormalSolver {
         std::copy_n(values[port], kBundle, gathered_ports_[port].values[n]);
   }
 
-  void receive_from_owners(const View& spectrum) {
+  void receive_from_owners(const View& spectrum, RunningSum& sum) {
     for (Index turn = 0; turn < slabs_; ++turn) {
       const AllToAll::Arrival arrival = owners_.receive();
       for_each_shared(spectrum, arrival.from, arrival.message,
-                      [](double* held, const double* got) { std::copy_n(got, kBundle, held); });
+                      [&](double* held, const double* got) {
+                        sum.change({held, kBundle}, [&] { std::copy_n(got, kBundle, held); });
+                      });
     }
   }
 
@@ -203,7 +206,7 @@ class PartitionedSolver final : public WallNormalSolver {
     team_.mesh.send(across(port), pair_tag_, std::move(message));
   }
 
-  void solve_pairs(const View& spectrum, Index port) {
+  void solve_pairs(const View& spectrum, Index port, RunningSum& sum) {
     const Range paired = paired_at(port);
     if (paired.empty()) return;
     const Message message = team_.mesh.receive(across(port), pair_tag_);
@@ -212,8 +215,10 @@ class PartitionedSolver final : public WallNormalSolver {
       double* const own = value(spectrum, port, paired.begin + n);
       const double* const other = others[n];
       const double* const weights = &pair_weights_[port % 2][n * kBundle];
-      for_each_double([&](Index at, Index lane) {
-        own[at] = weights[lane] * (own[at] + other[at]) + weights[kLaneCount + lane] * own[at];
+      sum.change({own, kBundle}, [&] {
+        for_each_double([&](Index at, Index lane) {
+          own[at] = weights[lane] * (own[at] + other[at]) + weights[kLaneCount + lane] * own[at];
+        });
       });
     }
   }

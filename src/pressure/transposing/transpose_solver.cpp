@@ -30,6 +30,7 @@ class TransposeSolver final : public PressureSolver<double> {
  public:
   TransposeSolver(const Grid& grid, std::span<const double> weight, Team& team)
       : team_(team),
+        nx_(grid.nx),
         line_room_(spectrum_bundles(grid.nx) * kBundle),
         x_fft_(grid.nx),
         z_fft_(grid.nz),
@@ -66,20 +67,23 @@ class TransposeSolver final : public PressureSolver<double> {
   View field() override { return field_; }
 
   BitSum<double> solve(std::optional<BitSum<double>> of_source) override {
-    if (of_source) require_same_sum(sum_of_cells(), *of_source, kPressureSource);
-    View slab = to_slabs_ ? to_slabs_->forward(field_) : field_;
+    RunningSum sum(sum_of_cells());
+    if (of_source) require_same_sum(sum.value(), *of_source, kPressureSource);
+    View slab = to_slabs_ ? to_slabs_->forward(field_, sum) : field_;
     slab.box.x = {0, line_room_};
-    transform_x(Direction::forward, slab);
-    const View spectrum = to_whole_z_ ? to_whole_z_->forward(slab) : slab;
-    transform_z(Direction::forward, spectrum);
-    solve_y(spectrum);
-    transform_z(Direction::inverse, spectrum);
-    if (to_whole_z_) to_whole_z_->back(slab);
-    transform_x(Direction::inverse, slab);
-    if (to_slabs_) to_slabs_->back(field_);
-    const BitSum<double> written = sum_of_cells();
-    fill_ghosts();
-    return written + sum_of_ghosts_ahead(field_, field_.box.y);
+    transform_x(Direction::forward, slab, sum);
+    const View spectrum = to_whole_z_ ? to_whole_z_->forward(slab, sum) : slab;
+    transform_z(Direction::forward, spectrum, sum);
+    solve_y(spectrum, sum);
+    transform_z(Direction::inverse, spectrum, sum);
+    if (to_whole_z_) to_whole_z_->back(slab, sum);
+    transform_x(Direction::inverse, slab, sum);
+    if (to_slabs_) to_slabs_->back(field_, sum);
+    fill_ghosts(sum);
+    const BitSum<double> left = sum_of_cells() + sum_of_ghosts_ahead(field_, field_.box.y);
+    for (const int axis : {kU, kW}) sum.remove(layer(-along(axis), true));
+    require_same_sum(left, sum.value(), "the transposing solve of the pressure");
+    return left;
   }
 
  private:
@@ -91,7 +95,7 @@ class TransposeSolver final : public PressureSolver<double> {
     return sum;
   }
 
-  void transform_x(Direction direction, const View& slab) {
+  void transform_x(Direction direction, const View& slab, RunningSum& sum) {
     const Profile::Phase phase(team_.profile, "pressure: transform");
     const Range z = slab.box.z;
     loops_.for_each(slab.box.y.size(), [&](Index plane, double* scratch) {
@@ -99,32 +103,40 @@ class TransposeSolver final : public PressureSolver<double> {
         RealFft::Lines lines;
         for (Index n = 0; n < kLaneCount; ++n)
           lines[n] = slab.line(slab.box.y.begin + plane, std::min(k + n, z.end - 1));
+        const Range y{slab.box.y.begin + plane, slab.box.y.begin + plane + 1};
+        const View modes = slab.sub({y, z.intersect({k, k + kLaneCount}), slab.box.x});
+        const View cells = slab.sub({y, modes.box.z, {0, nx_}});
         if (direction == Direction::forward) {
-          x_fft_.forward(lines, {lines}, scratch);
+          sum.change(cells, modes, [&] { x_fft_.forward(lines, {lines}, scratch); });
         } else {
-          x_fft_.inverse({lines}, lines, scratch);
+          sum.change(modes, cells, [&] { x_fft_.inverse({lines}, lines, scratch); });
         }
       }
     });
   }
 
-  void transform_z(Direction direction, const View& spectrum) {
+  void transform_z(Direction direction, const View& spectrum, RunningSum& sum) {
     const Profile::Phase phase(team_.profile, "pressure: transform");
     loops_.for_each(spectrum.box.y.size(), [&](Index plane, double* scratch) {
-      for (Index i = 0; i < spectrum.box.x.size(); i += kBundle) {
-        const Bundles along_z{spectrum.first + plane * spectrum.stride_y + i, spectrum.stride_z};
-        if (direction == Direction::forward) {
-          z_fft_.forward(along_z, along_z, scratch);
-        } else {
-          z_fft_.inverse(along_z, along_z, scratch);
-        }
+      const Box& box = spectrum.box;
+      const Index j = box.y.begin + plane;
+      for (Index i = box.x.begin; i < box.x.end; i += kBundle) {
+        const View own = spectrum.sub({{j, j + 1}, box.z, {i, i + kBundle}});
+        const Bundles along_z{own.first, own.stride_z};
+        sum.change(own, own, [&] {
+          if (direction == Direction::forward) {
+            z_fft_.forward(along_z, along_z, scratch);
+          } else {
+            z_fft_.inverse(along_z, along_z, scratch);
+          }
+        });
       }
     });
   }
 
-  void solve_y(const View& spectrum) {
+  void solve_y(const View& spectrum, RunningSum& sum) {
     const Profile::Phase phase(team_.profile, "pressure: sweep");
-    y_solver_->solve(spectrum);
+    y_solver_->solve(spectrum, sum);
   }
 
   // The outermost layer of cells on one side of the block, or else the ghosts beyond it.
@@ -137,7 +149,7 @@ class TransposeSolver final : public PressureSolver<double> {
     return field_.sub(box);
   }
 
-  void fill_ghosts() {
+  void fill_ghosts(RunningSum& sum) {
     const Profile::Phase phase(team_.profile, "pressure: ghosts");
     const auto neighbour = [&](Shift side) {
       return team_.layout.rank(team_.x_place() + side.x, team_.z_place() + side.z);
@@ -151,13 +163,16 @@ class TransposeSolver final : public PressureSolver<double> {
     for (std::size_t n = 0; n < kGhostSides.size(); ++n) {
       const View ghosts = layer(kGhostSides[n], true);
       const Message message = team_.mesh.receive(neighbour(kGhostSides[n]), ghost_tags_[n]);
-      copy_overlap(View::packed(doubles_in(message, ghosts.box.size()), ghosts.box), ghosts);
+      const View got = View::packed(doubles_in(message, ghosts.box.size()), ghosts.box);
+      sum.add(got);
+      copy_overlap(got, ghosts);
     }
   }
 
   static constexpr std::array kGhostSides{-along(kU), -along(kW), along(kU), along(kW)};
 
   Team& team_;
+  Index nx_;
   Index line_room_;  // for a whole line's spectrum
   RealFft x_fft_;
   Fft z_fft_;

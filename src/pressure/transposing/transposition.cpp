@@ -23,22 +23,26 @@ Transposition::Transposition(Team& team, std::vector<Rank> group, std::vector<Bo
       storage_(after_[exchange_.place()].y.size() * after_[exchange_.place()].z.size() *
                line_room_) {}
 
-View Transposition::forward(const View& from) {
-  move(from, before_, moved(), after_);
+View Transposition::forward(const View& from, RunningSum& sum) {
+  move(from, before_, moved(), after_, sum);
   return moved();
 }
 
-void Transposition::back(const View& to) { move(moved(), after_, to, before_); }
+void Transposition::back(const View& to, RunningSum& sum) {
+  move(moved(), after_, to, before_, sum);
+}
 
 void Transposition::move(const View& from, const std::vector<Box>& senders, const View& to,
-                         const std::vector<Box>& receivers) {
+                         const std::vector<Box>& receivers, RunningSum& sum) {
   const Profile::Phase phase(team_.profile, "pressure: transpose");
   const Index place = exchange_.place(), members = exchange_.size();
   for (Index turn = 1; turn < members; ++turn) {
     const Index other = (place + turn) % members;
     const Box part = from.box.intersect(receivers[other]);
     Message message = team_.mesh.allocate_doubles(part.size());
-    copy(from, View::packed(message.doubles().data(), part));
+    const View sent = View::packed(message.doubles().data(), part);
+    copy(from, sent);
+    sum.remove(sent);
     exchange_.send(other, std::move(message));
   }
   exchange_.send(place, team_.mesh.allocate(0));
@@ -47,7 +51,9 @@ void Transposition::move(const View& from, const std::vector<Box>& senders, cons
     const AllToAll::Arrival arrival = exchange_.receive();
     if (arrival.from == place) continue;
     const Box part = to.box.intersect(senders[arrival.from]);
-    copy(View::packed(doubles_in(arrival.message, part.size()), part), to);
+    const View got = View::packed(doubles_in(arrival.message, part.size()), part);
+    sum.add(got);
+    copy(got, to);
   }
 }
 

@@ -6,6 +6,7 @@
 #include "base/buffer.hpp"
 #include "grid/view.hpp"
 #include "messages/all_to_all.hpp"
+#include "pressure/transposing/running_sum.hpp"
 
 namespace millrace::inline pressure {
 
@@ -18,9 +19,9 @@ class Transposition {
                 std::vector<Box> after, Index line_room = 0);
 
   // Returns this rank's new box, which stays valid.
-  View forward(const View& from);
+  View forward(const View& from, RunningSum& sum);
   // Sends that box's values back to where they came from.
-  void back(const View& to);
+  void back(const View& to, RunningSum& sum);
 
  private:
   View moved() {
@@ -28,7 +29,7 @@ class Transposition {
     return {storage_.data(), box, box.z.size() * line_room_, line_room_};
   }
   void move(const View& from, const std::vector<Box>& senders, const View& to,
-            const std::vector<Box>& receivers);
+            const std::vector<Box>& receivers, RunningSum& sum);
   void copy(const View& from, const View& to);
 
   Team& team_;

@@ -25,7 +25,7 @@ class WallNormalSolver {
  public:
   virtual ~WallNormalSolver() = default;
   // Replaces right-hand sides by solutions in this rank's box. All the ranks along x call it.
-  virtual void solve(const View& spectrum) = 0;
+  virtual void solve(const View& spectrum, RunningSum& sum) = 0;
 };
 
 // Each of these keeps a reference to `systems`, and solves on `box`.

@@ -22,9 +22,10 @@ class WholeLineSolver final : public WallNormalSolver {
     transposition_.emplace(team, team.layout.along_x(team.rank()), as_slabs, as_lines);
   }
 
-  void solve(const View& spectrum) override {
-    systems_.solve(transposition_ ? transposition_->forward(spectrum) : spectrum, cells_, loops_);
-    if (transposition_) transposition_->back(spectrum);
+  void solve(const View& spectrum, RunningSum& sum) override {
+    systems_.solve(transposition_ ? transposition_->forward(spectrum, sum) : spectrum, cells_,
+                   loops_, sum);
+    if (transposition_) transposition_->back(spectrum, sum);
   }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
 #include <random>
 
 #include "flipped_bit.hpp"
@@ -28,7 +29,8 @@ class PressureChecks : public testing::Test {
   template <class Body>
   void on_each_method(Index in_x, Index in_z, const Body& body) {
     std::vector methods{PressureMethod::surface};
-    if (std::is_same_v<Real, double>) methods.push_back(PressureMethod::transpose2);
+    if (std::is_same_v<Real, double>)
+      methods.insert(methods.end(), {PressureMethod::transpose2, PressureMethod::transpose4});
     for (const PressureMethod method : methods)
       run_in_process(Layout::even(grid, in_x, in_z, method, Scheme::rk3), 2, [&](Team& team) {
         const auto solver = make_pressure_solver<Real>(grid, weight, team);
@@ -72,6 +74,45 @@ TYPED_TEST(PressureChecks, AFlipInTheSpectrumIsFoundByTheNextPass) {
     const FlippedBit flipped(block.field()(4, 3, 2));
     EXPECT_THROW(is_solved ? void(block.transform_back()) : block.solve_with_charges(), WrongBits);
   }
+}
+
+// It races with the solve, as a fault of memory does.
+[[gnu::no_sanitize("thread")]] void flip_once_changed(const volatile double& watched, double first,
+                                                      volatile double& struck) {
+  while (watched == first) std::this_thread::yield();
+  struck = -struck;
+}
+
+// A flip escapes only in the hundredth of the array that is being worked on.
+TEST(TransposingSolve, AFlipBetweenItsPassesIsFound) {
+  const Grid grid{6, 3, 32, 96, tanh_faces(96, 2)};
+  const std::vector<double> weight(grid.ny(), 1);
+  Index missed = 0;
+  run_in_process(
+      Layout::even(grid, 1, 1, PressureMethod::transpose4, Scheme::rk3), 1, [&](Team& team) {
+        const auto solver = make_pressure_solver<double>(grid, weight, team);
+        const View field = solver->field();
+        std::mt19937_64 random(1);
+        for (Index trial = 0; trial < 24; ++trial) {
+          for (Index j = 0; j < grid.ny(); ++j)
+            for (Index k = 0; k < grid.nz; ++k)
+              std::generate_n(field.line(j, k), grid.nx,
+                              [&] { return std::generate_canonical<double, 53>(random); });
+          double& last = field(grid.ny() - 1, grid.nz - 1, 0);
+          auto fault = std::async(std::launch::async, flip_once_changed, std::ref(last), last,
+                                  std::ref(field(3 * trial, 3 * trial, 2)));
+          try {
+            const BitSum<double> left = solver->solve(std::nullopt);
+            fault.get();
+            missed += left == bit_sum(field, field.box.y) + sum_of_ghosts_ahead(field, field.box.y)
+                          ? 1
+                          : 0;
+          } catch (const WrongBits&) {
+            fault.get();
+          }
+        }
+      });
+  EXPECT_LE(missed, 8);
 }
 
 TYPED_TEST(PressureChecks, AFlipInATransformsTableIsFound) {
