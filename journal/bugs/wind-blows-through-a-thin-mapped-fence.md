@@ -7,10 +7,12 @@
 **Cause.** A map's crest stands at a cell's centre, and the points of u on either side saw the bilinear surface half way down.
 
 **Fix.** `require_no_thin_fence` refuses a new job whose map has eight sharp crests of one cell in a row, straight or oblique. Random roughness has such crests, but they do not line up.
+Three are enough where the ground beside them is level within a twentieth of their height.
 
 The first fix raised the surface beside every peak. It was undone, since it [changed the ground under stored jobs](upgrade-changes-the-ground-under-a-saved-job.md)
 and [raised the drag of roughness](lifted-peaks-raise-the-drag-of-random-ground.md). Moving the whole fence onto one face would leave a diagonal fence open.
 
-**Test.** `Ground.AFenceOfOneCellIsRefusedOnlyInANewJob`.
+**Test.** `Ground.AFenceOfOneCellIsRefusedOnlyInANewJob` and `Ground.AShortFenceOfOneCellIsRefusedToo`.
 
-**Left.** A stored job keeps its leaking fence. A fence under eight cells long, or no taller than a cell, passes for roughness.
+**Left.** A stored job keeps its leaking fence. A post of one or two cells, a short fence among roughness, or one no taller than a cell, passes for roughness
+(`Ground.KnownIssueAPostOfOneCell...`). To refuse those would refuse every random map.

@@ -17,6 +17,12 @@ constexpr double kMostSeepage = 0.007;
 constexpr double kMostUnforeseen = 0.002;
 // Of its distance from a change, which a step may be longer than the step at that change.
 constexpr double kShareOfDistance = 0.05;
+// A steady force is foreseen, and only seeps. So a step may add this many times as much with it.
+constexpr double kEaseOfSteadyForce = 25;
+// A start meets the ground abruptly. In its first step the flow crosses this part of a cell.
+constexpr double kFirstCrossing = 0.02;
+// Of the time. A much shorter step would be lost in its rounding.
+constexpr double kShortestStep = 1e-14;
 
 // The highest rate that any change of the forces asks for at one time.
 class Jolts {
@@ -32,12 +38,12 @@ class Jolts {
     for (std::size_t n = 1; n < points.size(); ++n) {
       const Polyline::Point from = points[n - 1], to = points[n];
       if (const double change = scale * std::abs(to[1] - from[1]); change > 0)
-        add(from[0], to[0], step_for(change, to[0] - from[0], range));
+        add(from[0], to[0], step_for(allowed_, change, to[0] - from[0], range));
     }
   }
 
   // The force is the table's slope.
-  void add_flow_rate(const Polyline& table) {
+  void add_flow_rate(const Polyline& table, double greatest_friction) {
     const std::vector<Polyline::Point>& points = table.points();
     const auto length = [&](std::size_t n) -> double {
       return n == 0 || n == points.size() ? INFINITY : points[n][0] - points[n - 1][0];
@@ -45,30 +51,44 @@ class Jolts {
     const auto slope = [&](std::size_t n) {
       return std::isinf(length(n)) ? 0 : (points[n][1] - points[n - 1][1]) / length(n);
     };
+    // The stress that is measured leaps with this force, so the friction follows the table instead.
+    const double fastest = std::max(table.greatest(), -table.least());
+    const auto allowed_at = [&](std::size_t n) {
+      return kMostUnforeseen * greatest_friction *
+             std::max(std::abs(points[n][1]) / fastest, kLeastFriction);
+    };
     double steepest = 0;
-    for (std::size_t n = 1; n < points.size(); ++n)
-      steepest = std::max(steepest, std::abs(slope(n)));
+    for (std::size_t n = 1; n < points.size(); ++n) {
+      const double force = std::abs(slope(n));
+      if (force == 0) continue;
+      steepest = std::max(steepest, force);
+      add(points[n - 1][0], points[n][0],
+          kEaseOfSteadyForce * std::max(allowed_at(n - 1), allowed_at(n)) / force);
+    }
     for (std::size_t n = 0; n < points.size(); ++n) {
       const double change = std::abs(slope(n + 1) - slope(n));
       if (change == 0) continue;
       // Corners that are closer than a step add up.
       const double among_others =
-          step_for(change, std::min(length(n), length(n + 1)), 2 * steepest);
-      add(points[n][0], points[n][0], std::min(allowed_ / change, among_others));
+          step_for(allowed_at(n), change, std::min(length(n), length(n + 1)), 2 * steepest);
+      add(points[n][0], points[n][0], std::min(allowed_at(n) / change, among_others));
     }
   }
 
   // For a force that may change at this rate at any time.
   void add_slope(double slope) { rate_ = std::max(rate_, std::sqrt(slope / allowed_)); }
 
- private:
-  // No step misses more than the force's whole range.
-  double step_for(double change, double duration, double range) const {
-    return std::max(allowed_ / range, std::sqrt(allowed_ * duration / change));
-  }
+  // For a change that needs this step between those times.
   void add(double from, double to, double step) {
     const double distance = std::max({from - time_, time_ - to, 0.0});
-    rate_ = std::max(rate_, 1 / (step + kShareOfDistance * distance));
+    rate_ =
+        std::max(rate_, 1 / (std::max(step, kShortestStep * time_) + kShareOfDistance * distance));
+  }
+
+ private:
+  // No step misses more than the force's whole range.
+  static double step_for(double allowed, double change, double duration, double range) {
+    return std::max(allowed / range, std::sqrt(allowed * duration / change));
   }
 
   double time_, allowed_;
@@ -86,10 +106,13 @@ double rate_for_jolts(const Case& settings, double time, double friction_velocit
       friction_velocity == 0)
     return 0;
   Jolts jolts(time, kMostUnforeseen * friction_velocity);
+  if (const double speed = usual_speed(settings); speed > 0)
+    jolts.add(0, 0, kFirstCrossing * settings.grid.dx() / speed);
   const Drives& drives = drives_of(settings);
   const bool by_flow_rate = settings.flow.bulk_velocity.has_value();
   if (drives.along_x)
-    by_flow_rate ? jolts.add_flow_rate(*drives.along_x) : jolts.add_force(*drives.along_x, 1);
+    by_flow_rate ? jolts.add_flow_rate(*drives.along_x, greatest_friction_velocity(settings))
+                 : jolts.add_force(*drives.along_x, 1);
   if (const auto& pulsation = drives.pulsation)
     jolts.add_slope(std::abs(pulsation->amplitude) * pulsation->frequency() *
                     (by_flow_rate ? pulsation->frequency() : 1));

@@ -6,12 +6,17 @@
 
 namespace millrace::inline cases {
 
+// A flow that is at rest, or turning round, counts with this part of its greatest friction
+// velocity.
+inline constexpr double kLeastFriction = 0.1;
+
 // `seepage` is the greatest velocity at which a solid point is held, over the step.
 double rate_for_seepage(double seepage, double friction_velocity);
 
 // The pressure is extrapolated, so a step misses a sudden change of the force that drives the flow,
 // and its projection lets that much into the ground. Steps therefore shrink gradually towards each
-// such change, and grow again after it. It is 0 if the ground does not stand in the flow's way.
+// such change, and grow again after it, as they do after the start. It is 0 if the ground does not
+// stand in the flow's way.
 double rate_for_jolts(const Case& settings, double time, double friction_velocity);
 
 }  // namespace millrace::inline cases

@@ -69,8 +69,8 @@ constexpr double kMostEnergyError = 0.0025;
 constexpr double kMostScalarError = 0.05;
 // Without viscosity no step meets those, so they shorten it by at most this factor.
 constexpr double kMostCaution = 16;
-// A change that is nearly a jump shortens only a few hundred steps, so it may do so by this factor.
-constexpr double kMostCautionAtJolt = 4096;
+// Steps close in on a jolt geometrically, so this factor costs only a few hundred of them.
+constexpr double kMostCautionAtJolt = 0x1p40;
 // A stored field may hold anything, and its errors are seen only after a few steps.
 constexpr double kCautionOfStoredStart = 4;
 

@@ -34,10 +34,6 @@ constexpr double kShareOfVInBursts = 0.02;
 // Of the whole flow's energy. Weaker fluctuations may be round-off.
 constexpr double kWeakestBursts = 1e-6;
 
-// A flow that is at rest, or turning round, counts with this part of its greatest friction
-// velocity.
-constexpr double kLeastFriction = 0.1;
-
 // Every member is 8 bytes, so there is no padding.
 struct Stored {
   Index format = kFormat;

@@ -16,6 +16,11 @@ namespace {
 
 constexpr int kFirstTrials = 2;
 constexpr int kMostHalvings = 20;
+// A start has stopped in the ground once several steps have moved it by under this part of the
+// least friction velocity.
+constexpr double kFaintInGround = 0.002;
+constexpr int kCalmStepsToStop = 3;
+constexpr int kMostStepsToStop = 200;
 constexpr PressureGuess kTakeP{1, 0};
 
 }  // namespace
@@ -316,6 +321,25 @@ void Integrator<Real>::stop_in_ground() {
     correct();
     std::swap(now_, other_);
   }
+  // Those passes drain a thin wall only slowly. Whole steps do it far sooner, since they keep their
+  // pressure. That pressure is only the impulse over a vanishing time, so it is then dropped.
+  const double faint =
+      kFaintInGround * history_.friction_velocity(settings) / step_size_.shortest_side();
+  History instant;
+  instant.dt = instant.dt_before = task.dt;
+  for (int step = 0, calm = 0; step < kMostStepsToStop && calm < kCalmStepsToStop; ++step) {
+    pressure_times_ = instant.pressure_times(block.team.layout.scheme);
+    if (!(one_solve_ ? step_one_solve(task.dt) : step_rk3(task.dt))) blow_up();
+    calm = peaks_.divergence <= faint ? calm + 1 : 0;
+  }
+  stepper_.await_ghosts();
+  history_.mean_force = 0;
+  const Box& box = block.box;
+  for (Index j = box.y.begin; j < box.y.end; ++j)
+    for (Index k = box.z.begin; k < box.z.end; ++k)
+      std::fill_n(pressures_.p.line(j, k), box.x.size(), Real{0});
+  stepper_.take_sums(pressures_.p);
+  stepper_.fill_ghosts(now_, pressures_.p, history_.time);
   measured_ = false;
 }
 

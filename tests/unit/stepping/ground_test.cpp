@@ -185,27 +185,33 @@ TEST_P(EachMethod, NoMoreSeepsThroughAtASuddenChangeOfTheDrive) {
 }
 
 // The most in any step until `end`, over the friction velocity of the settled flow.
-double worst_seepage(const Case& settings, Outcome now, double end) {
+double worst_seepage(const Case& settings, Method method, Outcome now, double end) {
   double fastest = 0;
   while (now.rows.back().time < end) {
     fastest = std::max(fastest, fastest_in_ground(settings, now));
-    now = simulate(settings, {.scheme = Scheme::rk3_one_solve, .saved = &now});
+    now = simulate(settings, {.scheme = method, .saved = &now});
   }
   return fastest / std::sqrt(std::abs(now.rows.back().wall_stress));
 }
 
-TEST(Ground, KnownIssueNoMoreSeepsThroughAtAJumpOfTheFlowRate) {
-  const Case settings = open_channel_over(
-      lone_wall(), "viscosity = 0.005, bulk_velocity = [[0.5, 1], [0.5001, 1.5]]");
-  const double seepage =
-      worst_seepage(settings, simulate_until(settings, Scheme::rk3_one_solve, 0.49), 0.6);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seepage, 0.01), "seepage");
+TEST_P(EachMethod, NoMoreSeepsThroughAtAJumpOfTheFlowRate) {
+  for (const char* end : {"0.5001, 1.5", "0.500000001, 0.5"}) {
+    const Case settings = open_channel_over(
+        lone_wall(), fmt::format("viscosity = 0.005, bulk_velocity = [[0.5, 1], [{}]]", end));
+    EXPECT_LT(worst_seepage(settings, GetParam(), simulate_until(settings, GetParam(), 0.49), 0.6),
+              0.01)
+        << end;
+  }
 }
 
-TEST(Ground, KnownIssueNoMoreSeepsThroughInTheFirstSteps) {
-  const Case settings = open_channel_over(lone_wall(), "viscosity = 0.002, bulk_velocity = 1");
-  const double seepage = worst_seepage(settings, simulate(settings, {Scheme::rk3_one_solve}), 0.5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seepage, 0.01), "seepage");
+TEST_P(EachMethod, NoMoreSeepsThroughInTheFirstSteps) {
+  const CellMap tall = map_of(12, 24, [](double k, double i) { return k < 9 && i < 2 ? 0.5 : 0; });
+  for (const CellMap& ground : {lone_wall(), tall})
+    for (const StartKind kind : {StartKind::laminar, StartKind::synthetic}) {
+      Case settings = open_channel_over(ground, "viscosity = 0.002, bulk_velocity = 1");
+      settings.initial.kind = kind;
+      EXPECT_LT(worst_seepage(settings, GetParam(), simulate(settings, {GetParam()}), 0.3), 0.01);
+    }
 }
 
 TEST(Ground, AFenceOfOneCellIsRefusedOnlyInANewJob) {
@@ -225,13 +231,22 @@ TEST(Ground, AFenceOfOneCellIsRefusedOnlyInANewJob) {
     }
 }
 
-TEST(Ground, KnownIssueAShortFenceOfOneCellStopsTheFlowUpToItsCrest) {
-  const auto fence = [](double k, double i) { return k < 7 && i == 5 ? 0.25 : 0; };
-  const Case settings = open_channel_over(map_of(12, 24, fence), "re_bulk = 200");
+Case over_a_thin_fence(double length) {
+  const auto fence = [&](double k, double i) { return k < length && i == 5 ? 0.25 : 0; };
+  return open_channel_over(map_of(12, 24, fence), "re_bulk = 200");
+}
+
+TEST(Ground, AShortFenceOfOneCellIsRefusedToo) {
+  for (const double length : {3, 7})
+    EXPECT_THROW(require_no_idle_keys(over_a_thin_fence(length)), BadInput);
+}
+
+TEST(Ground, KnownIssueAPostOfOneCellStopsTheFlowUpToItsCrest) {
+  const Case settings = over_a_thin_fence(2);
   require_no_idle_keys(settings);
   Index top = 0;
   while (settings.grid.y(top + 1) + 1 < 0.25) ++top;
-  const double rate = *ground_of(settings)->components[kU].rates.from(top, 3, 5);
+  const double rate = *ground_of(settings)->components[kU].rates.from(top, 1, 5);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rate, kRateInSolid), "rate");
 }
 
