@@ -113,8 +113,7 @@ were added, and did not change with those of the step or the sheets. The aim of 
 
 The solve's waiting faces and amplitudes, and the halos that several threads hold back, were once in this list, and now have sums.
 
-- A restore takes each field's sum once it has read all of it, and not chunk by chunk (`Restore.KnownIssue...`).
-- The transposing solves are checked only at their ends. The planner chose the surface method for each of eight plans tried.
+So do [a restore, the transposing solves and an export](bugs/flips-in-restores-solves-and-exports.md).
 
 ## The random flips of 0.4.0, by precision
 

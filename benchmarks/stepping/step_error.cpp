@@ -119,9 +119,10 @@ class StateSource : public ArraySource {
   explicit StateSource(const SimulationState& state) : arrays_(state.arrays) {}
 
   void read(std::string_view name, const View& into) override { copy_overlap(of(name), into); }
-  void read_split(std::string_view name, const AnyView& fluctuation,
-                  std::span<double> profile) override {
+  WordSum read_split(std::string_view name, const AnyView& fluctuation,
+                     std::span<double> profile) override {
     copy_parts(of(name), fluctuation, profile);
+    return word_sum(fluctuation, profile);
   }
 
  private:

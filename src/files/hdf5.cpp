@@ -8,8 +8,10 @@
 #include <limits>
 #include <numeric>
 
+#include "base/bit_sum.hpp"
 #include "base/error.hpp"
 #include "base/file_lock.hpp"
+#include "base/wrong_bits.hpp"
 #include "files/hdf5_driver.hpp"
 
 namespace millrace::inline files::hdf5 {
@@ -351,13 +353,22 @@ void Dataset::fill_chunks_from(const Dataset& source) const {
   std::vector<double> values(
       std::accumulate(sizes.begin() + 2, sizes.end(), bar[0] * bar[1], std::multiplies()));
   std::vector<Range> part = all_of(sizes);
-  for (Index first = 0; first < sizes[0]; first += bar[0])
-    for (Index second = 0; second < sizes[1]; second += bar[1]) {
-      part[0] = {first, std::min(first + bar[0], sizes[0])};
-      part[1] = {second, std::min(second + bar[1], sizes[1])};
-      source.read(part, values.data());
-      write(part, values.data());
-    }
+  const auto for_each_bar = [&](const auto& body) {
+    for (Index first = 0; first < sizes[0]; first += bar[0])
+      for (Index second = 0; second < sizes[1]; second += bar[1]) {
+        part[0] = {first, std::min(first + bar[0], sizes[0])};
+        part[1] = {second, std::min(second + bar[1], sizes[1])};
+        source.read(part, values.data());
+        body();
+      }
+  };
+  for_each_bar([&] { write(part, values.data()); });
+  // The values wait in the library's buffers too, so they are read back.
+  for_each_bar([&] {
+    const BitSum<double> sum = bit_sum(values);
+    read(part, values.data());
+    require_same_sum(bit_sum(values), sum, "a field that was being stored in chunks");
+  });
 }
 
 Index Dataset::offset() const { return checked(static_cast<Index>(H5Dget_offset(id()))); }

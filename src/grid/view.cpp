@@ -1,6 +1,9 @@
 #include "grid/view.hpp"
 
+#include "base/bit_sum.hpp"
+#include "base/bytes.hpp"
 #include "base/error.hpp"
+#include "base/wrong_bits.hpp"
 
 namespace millrace::inline grid {
 
@@ -35,7 +38,43 @@ void copy_parts(const SplitView& from, const AnyView& fluctuation, std::span<dou
     profile[j - box.y.begin] = from.profile != nullptr ? from.profile[j] : 0;
 }
 
-void ArraySource::read_split(std::string_view name, const AnyView&, std::span<double>) {
+WordSum word_sum(ByteView bytes) {
+  return bit_sum(reinterpret_cast<const float*>(bytes.data()),
+                 std::ssize(bytes) / Index{sizeof(float)});
+}
+
+WordSum word_sum(std::span<const double> values) { return word_sum(bytes_of(values)); }
+
+WordSum word_sum(const AnyView& cells, std::span<const double> profile) {
+  const Box& box = box_of(cells);
+  WordSum sum = word_sum(profile);
+  if (box.empty()) return sum;
+  std::visit(
+      [&]<class Real>(const BasicView<Real>& view) {
+        constexpr Index kWords = std::is_same_v<Real, double> ? 2 : 1;
+        for (Index j = box.y.begin; j < box.y.end; ++j)
+          sum += bit_sum(reinterpret_cast<const float*>(view.line(j, box.z.begin)),
+                         kWords * box.x.size(), box.z.size(), kWords * view.stride_z);
+      },
+      cells);
+  return sum;
+}
+
+void require_as_read(WordSum found, WordSum read, std::string_view name) {
+  if (found != read) throw WrongBits(fmt::format("\"{}\", after it was read", name));
+}
+
+WordSum ArraySource::read_summed(std::string_view name, const View& into) {
+  read(name, into);
+  return word_sum(into);
+}
+
+void SummingSource::read(std::string_view name, const View& into) {
+  const WordSum sum = read_summed(name, into);
+  require_as_read(word_sum(into), sum, name);
+}
+
+WordSum ArraySource::read_split(std::string_view name, const AnyView&, std::span<double>) {
   fail("\"{}\" is not stored as a profile and a fluctuation", name);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 #include <span>
 #include <string>
 #include <string_view>
@@ -106,17 +107,38 @@ struct NamedArray {
   SplitView view;
 };
 
+// The 32-bit words of some values, added modulo 2^32. A flip of any one bit changes it, and the
+// sums of the parts add up to that of the whole, whatever their precision and wherever they are
+// cut.
+using WordSum = std::uint32_t;
+WordSum word_sum(std::span<const std::uint8_t> bytes);
+WordSum word_sum(std::span<const double> values);
+WordSum word_sum(const AnyView& cells, std::span<const double> profile = {});
+
 // Named global arrays that can be read a box at a time: a save, a file, an interpolation.
 class ArraySource {
  public:
   virtual ~ArraySource() = default;
   // Fills all of `into.box`, or throws.
   virtual void read(std::string_view name, const View& into) = 0;
+  // Likewise, and returns the sum that the values had when they were last known to be sound. So a
+  // caller who compares it after their last use finds any bit that has flipped on the way.
+  virtual WordSum read_summed(std::string_view name, const View& into);
   // Gives the two parts of an array as they were stored, bit for bit, or throws if that was in the
   // other precision. `profile` is for the heights of the fluctuation's box, and gets zeros if the
-  // array has none. Only a source of saved state can do this.
-  virtual void read_split(std::string_view name, const AnyView& fluctuation,
-                          std::span<double> profile);
+  // array has none. Only a source of saved state can do this. The sum is of both parts.
+  virtual WordSum read_split(std::string_view name, const AnyView& fluctuation,
+                             std::span<double> profile);
+};
+
+// Throws WrongBits unless values that were read from the array `name` still have their sum.
+void require_as_read(WordSum found, WordSum read, std::string_view name);
+
+// A source whose values wait while it reads others, and which therefore sums them as they come.
+class SummingSource : public ArraySource {
+ public:
+  void read(std::string_view name, const View& into) final;
+  WordSum read_summed(std::string_view name, const View& into) override = 0;
 };
 
 }  // namespace millrace::inline grid

@@ -35,10 +35,16 @@ class Gather {
 
   void flush() {
     const ByteView chunks = fetcher_.fetch(whole_, placement_, numbers_);
-    for (const Move& move : moves_) std::memcpy(move.to.data(), &chunks[move.from], move.to.size());
+    for (const Move& move : moves_) {
+      std::memcpy(move.to.data(), &chunks[move.from], move.to.size());
+      sum_ += word_sum(chunks.subspan(move.from, move.to.size()));
+    }
+    fetcher_.verify_fetched();
     numbers_.clear();
     moves_.clear();
   }
+
+  WordSum sum() const { return sum_; }  // of all that it has copied out
 
  private:
   struct Move {
@@ -57,6 +63,7 @@ class Gather {
   const Placement& placement_;
   std::vector<Index> numbers_;
   std::vector<Move> moves_;
+  WordSum sum_ = 0;
 };
 
 // The wanted part of one piece, which begins at byte `start` of its shard.
@@ -83,23 +90,26 @@ struct PieceReader {
     gather.flush();
   }
 
-  void read_whole(const View& into) {
+  WordSum read_whole(const View& into) {
     std::vector<double> profile(piece.form.has_profile ? part.y.size() : 0);
     read(into, profile);
-    if (piece.form == ArrayForm{}) return;
+    WordSum sum = gather.sum();
+    if (piece.form == ArrayForm{}) return sum;
     std::vector<float> floats(piece.form.is_float ? part.x.size() : 0);
     for (Index j = part.y.begin; j < part.y.end; ++j) {
       for (Index k = part.z.begin; k < part.z.end; ++k) {
         const std::span line(&into(j, k, part.x.begin), part.x.size());
+        sum -= word_sum(bytes_of(line).first(line.size() * piece.form.value_bytes()));
         if (piece.form.is_float) {
           std::memcpy(floats.data(), line.data(), std::span(floats).size_bytes());
           std::ranges::copy(floats, line.begin());
         }
-        if (!piece.form.has_profile) continue;
-        const double mean = profile[j - part.y.begin];
-        for (double& value : line) value += mean;
+        if (piece.form.has_profile)
+          for (const double mean = profile[j - part.y.begin]; double& value : line) value += mean;
+        sum += word_sum(bytes_of(line));
       }
     }
+    return sum - word_sum(profile);
   }
 
   Gather gather;
@@ -114,19 +124,33 @@ struct DatasetReader::State {
   State(Manifest index, ShardFetcher source)
       : manifest(std::move(index)), fetcher(std::move(source)) {}
 
-  void for_each_piece(std::string_view name, const Box& box,
-                      const std::function<void(PieceReader)>& visit) {
+  // `read` returns the sum of what it gives, and this that of the whole.
+  WordSum for_each_piece(std::string_view name, const AnyView& into,
+                         const std::function<WordSum(PieceReader)>& read) {
+    const Box& box = box_of(into);
     if (const Index cells = cells_held(manifest.shards, name, box); cells < box.size())
       fail<Unreadable>("{} holds only {} of the {} wanted cells of \"{}\"", manifest.id.text(),
                        cells, box.size(), name);
+    std::vector<PieceReader> readers;
+    Index cells = 0;
     for (const ShardRecord& shard : manifest.shards) {
       Index start = 0;
       for (const Piece& piece : shard.pieces) {
-        if (const Box part = piece.box.intersect(box); !part.empty() && piece.array == name)
-          visit({{fetcher, manifest.id, shard}, start, piece, part});
+        if (const Box part = piece.box.intersect(box); !part.empty() && piece.array == name) {
+          readers.push_back({{fetcher, manifest.id, shard}, start, piece, part});
+          cells += part.size();
+        }
         start += piece.bytes();
       }
     }
+    // Where pieces overlap, each takes the place of what was there.
+    const bool overlap = cells > box.size();
+    WordSum sum = overlap ? word_sum(into) : 0;
+    for (const PieceReader& reader : readers) {
+      if (overlap) sum -= word_sum(sub_view(into, reader.part));
+      sum += read(reader);
+    }
+    return sum;
   }
 
   Manifest manifest;
@@ -153,19 +177,23 @@ std::unique_ptr<DatasetReader> DatasetReader::with_right(Manifest manifest, Dire
 
 DatasetReader::~DatasetReader() = default;
 
-void DatasetReader::read(std::string_view name, const View& into) {
-  state_->for_each_piece(name, into.box, [&](PieceReader reader) { reader.read_whole(into); });
+WordSum DatasetReader::read_summed(std::string_view name, const View& into) {
+  return state_->for_each_piece(name, into,
+                                [&](PieceReader reader) { return reader.read_whole(into); });
 }
 
-void DatasetReader::read_split(std::string_view name, const AnyView& fluctuation,
-                               std::span<double> profile) {
+WordSum DatasetReader::read_split(std::string_view name, const AnyView& fluctuation,
+                                  std::span<double> profile) {
   const Box& box = box_of(fluctuation);
-  state_->for_each_piece(name, box, [&](PieceReader reader) {
+  std::ranges::fill(profile, 0.0);
+  return state_->for_each_piece(name, fluctuation, [&](PieceReader reader) {
     if (reader.piece.form.is_float == std::holds_alternative<View>(fluctuation))
       fail("{} holds \"{}\" in the other precision", state_->manifest.id.text(), name);
     const Range y = reader.part.y;
     const std::span own = profile.subspan(y.begin - box.y.begin, y.size());
+    const WordSum replaced = word_sum(own);  // which an earlier piece may have given
     std::visit([&](const auto& into) { reader.read(into, own); }, fluctuation);
+    return reader.gather.sum() - replaced;
   });
 }
 

@@ -23,7 +23,7 @@ struct HoldersSilent : Unreadable {
 
 // Checks everything that it reads, falls back from an owner to the fragments, and writes nothing.
 // Its memory does not grow with the dataset. For one thread.
-class DatasetReader : public ArraySource {
+class DatasetReader : public SummingSource {
  public:
   // With `here` and `folder`, it reads that node's copies from its disk directly.
   DatasetReader(Manifest manifest, Directory directory, ClusterKey key, NodeName here = {},
@@ -33,10 +33,10 @@ class DatasetReader : public ArraySource {
                                                    TlsKey right);
   ~DatasetReader() override;
 
-  // Both throw Unreadable.
-  void read(std::string_view name, const View& into) override;
-  void read_split(std::string_view name, const AnyView& fluctuation,
-                  std::span<double> profile) override;
+  // Both throw Unreadable, and WrongBits.
+  WordSum read_summed(std::string_view name, const View& into) override;
+  WordSum read_split(std::string_view name, const AnyView& fluctuation,
+                     std::span<double> profile) override;
 
   // What it has met so far.
   const std::vector<Damage>& damage() const;

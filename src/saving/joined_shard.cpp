@@ -32,8 +32,9 @@ void copy_rows(DatasetReader& reader, const std::string& array, const Box& box,
     const Box some{{row, std::min(row + at_once, box.y.end)}, box.z, box.x};
     values.resize(some.size());
     before_read(some.size() * Index{sizeof(double)});
-    reader.read(array, View::packed(values.data(), some));
+    const WordSum sum = reader.read_summed(array, View::packed(values.data(), some));
     add(bytes_of(std::span(values)));
+    require_as_read(word_sum(values), sum, array);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/error.hpp"
+#include "base/wrong_bits.hpp"
 #include "saving/copy_file.hpp"
 #include "saving/dataset_reader.hpp"
 #include "saving/rebuilding.hpp"
@@ -41,6 +42,8 @@ struct ComputedSums {
   }
 };
 
+WordSum sum_of_payload(ByteView chunk) { return word_sum(chunk.first(kPayloadBytes)); }
+
 }  // namespace
 
 struct ShardFetcher::Batch {
@@ -51,10 +54,12 @@ struct ShardFetcher::Batch {
   Seconds patience = kFirstPatience;
   std::optional<Index> left_out;  // a fragment that is not to be asked for
   bool has_failed_a_check = false;
+  std::vector<WordSum> passed = std::vector<WordSum>(numbers.size());
 
   bool is_complete() const { return std::find(have.begin(), have.end(), false) == have.end(); }
 
   void set(Index place, ByteView chunk) {
+    passed[place] = sum_of_payload(chunk);
     std::copy(chunk.begin(), chunk.end(), chunks_at(chunks, place).begin());
     have[place] = true;
   }
@@ -102,14 +107,22 @@ Chunks ShardFetcher::fetch(const Copy& whole, const Placement& placement,
   }
   if (!batch.is_complete()) give_up(batch, placement);
   keep_edges(batch);
+  passed_ = std::move(batch.passed);
   return batch.chunks;
+}
+
+void ShardFetcher::verify_fetched() const {
+  for (Index place = 0; const WordSum passed : passed_)
+    require_same_sum(sum_of_payload(chunks_at(ByteView(chunks_), place++)), passed,
+                     "a chunk that was being read");
 }
 
 void ShardFetcher::take_edges(Batch& batch) {
   if (batch.numbers.empty()) return;
   for (const Edge& edge : edges_)
     for (const Index place : {Index{0}, std::ssize(batch.numbers) - 1})
-      if (edge.number == batch.numbers[place] && edge.shard == batch.whole.shard)
+      if (edge.number == batch.numbers[place] && edge.shard == batch.whole.shard &&
+          sum_of_payload(edge.chunk) == edge.sum)
         batch.set(place, edge.chunk);
 }
 
@@ -117,7 +130,10 @@ void ShardFetcher::keep_edges(const Batch& batch) {
   if (batch.numbers.empty()) return;
   for (const Index place : {Index{0}, std::ssize(batch.numbers) - 1}) {
     const ByteView chunk = chunks_at(batch.chunks, place);
-    edges_.push_back({batch.whole.shard, batch.numbers[place], {chunk.begin(), chunk.end()}});
+    edges_.push_back({batch.whole.shard,
+                      batch.numbers[place],
+                      {chunk.begin(), chunk.end()},
+                      batch.passed[place]});
     if (edges_.size() > kMostEdges) edges_.pop_front();
   }
 }
@@ -141,8 +157,11 @@ void ShardFetcher::fetch_fragments(Batch& batch, const Placement& placement) {
   const ShardCheck check(batch.whole, *sums);
   const auto decode = [&] {
     for (auto& [number, stripe] : stripes) {
-      for (const Index fragment : stripe.decode(check))
-        batch.have[batch.place_of(number * k + fragment)] = true;
+      for (const Index fragment : stripe.decode(check)) {
+        const Index place = batch.place_of(number * k + fragment);
+        batch.passed[place] = sum_of_payload(chunks_at(batch.chunks, place));
+        batch.have[place] = true;
+      }
       for (const Index fragment : stripe.wrong())
         add_damage(placement.holders[fragment], batch.whole.shard,
                    wrong_contents(batch.whole.fragment_copy(k, fragment)));

@@ -6,6 +6,7 @@
 #include <memory>
 #include <set>
 
+#include "grid/view.hpp"
 #include "saving/copy_source.hpp"
 #include "saving/stripe.hpp"
 
@@ -27,6 +28,8 @@ class ShardFetcher {
   // The shard's chunks with these rising numbers, one after another; their seals may be anything.
   // Valid until the next call. Throws Unreadable.
   Chunks fetch(const Copy& whole, const Placement& placement, std::span<const Index> numbers);
+  // Throws WrongBits if those chunks have changed since they passed their checksums.
+  void verify_fetched() const;
 
   const std::vector<Damage>& damage() const { return damage_; }
 
@@ -39,6 +42,7 @@ class ShardFetcher {
     ShardId shard;
     Index number;
     Bytes chunk;
+    WordSum sum;
   };
 
   void take_edges(Batch& batch);
@@ -59,8 +63,9 @@ class ShardFetcher {
   CopySource source_;
   Silence silence_;
   Bytes chunks_;
-  std::deque<Edge> edges_;                                           // the newest last
-  std::map<NodeName, std::string> silent_;                           // and the error
+  std::vector<WordSum> passed_;             // of those that were last fetched
+  std::deque<Edge> edges_;                  // the newest last
+  std::map<NodeName, std::string> silent_;  // and the error
   std::map<std::pair<NodeName, std::string>, std::string> refused_;  // by node and copy
   std::pair<Copy, Sums> last_sums_;                                  // and their shard
   std::set<std::pair<NodeName, ShardId>> damaged_;

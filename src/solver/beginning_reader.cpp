@@ -17,29 +17,32 @@ BeginningReader::BeginningReader(const Manifest& manifest, const SolverLaunch& l
                           launch.storage_folder);
 }
 
-void BeginningReader::read(std::string_view name, const View& into) {
-  share(into.box,
-        [&](DatasetReader& reader, const Box& part) { reader.read(name, into.sub(part)); });
-}
-
-void BeginningReader::read_split(std::string_view name, const AnyView& fluctuation,
-                                 std::span<double> profile) {
-  const Box& box = box_of(fluctuation);
-  share(box, [&](DatasetReader& reader, const Box& part) {
-    reader.read_split(name, sub_view(fluctuation, part),
-                      profile.subspan(part.y.begin - box.y.begin, part.y.size()));
+WordSum BeginningReader::read_summed(std::string_view name, const View& into) {
+  return share(into.box, [&](DatasetReader& reader, const Box& part) {
+    return reader.read_summed(name, into.sub(part));
   });
 }
 
-void BeginningReader::share(const Box& box,
-                            const std::function<void(DatasetReader&, const Box& part)>& read) {
+WordSum BeginningReader::read_split(std::string_view name, const AnyView& fluctuation,
+                                    std::span<double> profile) {
+  const Box& box = box_of(fluctuation);
+  return share(box, [&](DatasetReader& reader, const Box& part) {
+    return reader.read_split(name, sub_view(fluctuation, part),
+                             profile.subspan(part.y.begin - box.y.begin, part.y.size()));
+  });
+}
+
+WordSum BeginningReader::share(
+    const Box& box, const std::function<WordSum(DatasetReader&, const Box& part)>& read) {
   const Index parts = std::min({kReaders, box.size() / kLeastValuesEach, box.y.size()});
   if (parts < 2) return read(readers_.front(), box);
-  std::vector<std::future<void>> reads;
+  std::vector<std::future<WordSum>> reads;
   for (Index part = 0; part < parts; ++part)
     reads.push_back(std::async(std::launch::async, read, std::ref(readers_[part]),
                                Box{box.y.part(part, parts), box.z, box.x}));
-  for (std::future<void>& done : reads) done.get();
+  WordSum sum = 0;
+  for (std::future<WordSum>& done : reads) sum += done.get();
+  return sum;
 }
 
 std::vector<Damage> BeginningReader::damage() const {

@@ -10,19 +10,20 @@
 
 namespace millrace::inline solver {
 
-class BeginningReader final : public ArraySource {
+class BeginningReader final : public SummingSource {
  public:
   BeginningReader(const Manifest& manifest, const SolverLaunch& launch);
 
   // Both throw Unreadable.
-  void read(std::string_view name, const View& into) override;
-  void read_split(std::string_view name, const AnyView& fluctuation,
-                  std::span<double> profile) override;
+  WordSum read_summed(std::string_view name, const View& into) override;
+  WordSum read_split(std::string_view name, const AnyView& fluctuation,
+                     std::span<double> profile) override;
   // What it has met so far, each once.
   std::vector<Damage> damage() const;
 
  private:
-  void share(const Box& box, const std::function<void(DatasetReader&, const Box& part)>& read);
+  WordSum share(const Box& box,
+                const std::function<WordSum(DatasetReader&, const Box& part)>& read);
 
   std::deque<DatasetReader> readers_;
 };

@@ -81,10 +81,11 @@ void HandedState::read(std::string_view name, const View& into) {
   fetch(name, into.box, [&](const SplitView& part) { copy_overlap(part, into); });
 }
 
-void HandedState::read_split(std::string_view name, const AnyView& fluctuation,
-                             std::span<double> profile) {
+WordSum HandedState::read_split(std::string_view name, const AnyView& fluctuation,
+                                std::span<double> profile) {
   fetch(name, box_of(fluctuation),
         [&](const SplitView& part) { copy_parts(part, fluctuation, profile); });
+  return word_sum(fluctuation, profile);  // the note's sum covers the way here
 }
 
 void HandedState::fetch(std::string_view name, const Box& box, const Take& take) {
@@ -134,9 +135,10 @@ void KeptState::read(std::string_view name, const View& into) {
   copy_overlap(find(name, into.box), into);
 }
 
-void KeptState::read_split(std::string_view name, const AnyView& fluctuation,
-                           std::span<double> profile) {
+WordSum KeptState::read_split(std::string_view name, const AnyView& fluctuation,
+                              std::span<double> profile) {
   copy_parts(find(name, box_of(fluctuation)), fluctuation, profile);
+  return word_sum(fluctuation, profile);
 }
 
 const SplitView& KeptState::find(std::string_view name, const Box& box) const {

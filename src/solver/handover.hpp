@@ -45,8 +45,8 @@ class HandedState final : public ArraySource {
   // Waits until the predecessor has stopped stepping. Call it first.
   HandoverNote await_note();
   void read(std::string_view name, const View& into) override;
-  void read_split(std::string_view name, const AnyView& fluctuation,
-                  std::span<double> profile) override;
+  WordSum read_split(std::string_view name, const AnyView& fluctuation,
+                     std::span<double> profile) override;
 
  private:
   using Take = std::function<void(const SplitView& part)>;
@@ -66,8 +66,8 @@ class KeptState final : public ArraySource {
   KeptState(std::vector<NamedArray> arrays, const Box& block);
 
   void read(std::string_view name, const View& into) override;
-  void read_split(std::string_view name, const AnyView& fluctuation,
-                  std::span<double> profile) override;
+  WordSum read_split(std::string_view name, const AnyView& fluctuation,
+                     std::span<double> profile) override;
 
  private:
   const SplitView& find(std::string_view name, const Box& box) const;

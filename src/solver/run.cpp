@@ -28,25 +28,26 @@ constexpr Seconds kLookAgainAfter{0.02};
 // end of that step. Rank 0 knows that every rank has done so once the step after it is over.
 constexpr Index kStepsUntilChecked = 2;
 
-class TimedSource final : public ArraySource {
+class TimedSource final : public SummingSource {
  public:
   TimedSource(ArraySource& source, PauseTimes& times) : source_(source), times_(times) {}
 
-  void read(std::string_view name, const View& into) override {
-    time(into.box, {}, [&] { source_.read(name, into); });
+  WordSum read_summed(std::string_view name, const View& into) override {
+    return time(into.box, {}, [&] { return source_.read_summed(name, into); });
   }
-  void read_split(std::string_view name, const AnyView& fluctuation,
-                  std::span<double> profile) override {
-    time(box_of(fluctuation), {.is_float = !std::holds_alternative<View>(fluctuation)},
-         [&] { source_.read_split(name, fluctuation, profile); });
+  WordSum read_split(std::string_view name, const AnyView& fluctuation,
+                     std::span<double> profile) override {
+    return time(box_of(fluctuation), {.is_float = !std::holds_alternative<View>(fluctuation)},
+                [&] { return source_.read_split(name, fluctuation, profile); });
   }
 
  private:
-  void time(const Box& box, ArrayForm form, const std::function<void()>& reading) {
+  WordSum time(const Box& box, ArrayForm form, const std::function<WordSum()>& reading) {
     const double began = monotonic_seconds();
-    reading();
+    const WordSum sum = reading();
     times_.reading += monotonic_seconds() - began;
     times_.bytes_read += box.size() * form.value_bytes();
+    return sum;
   }
 
   ArraySource& source_;

@@ -24,20 +24,24 @@ WholeLines::WholeLines(ArraySource& source, const Manifest& stored, const Grid& 
                      kMostValuesInRound * Index{sizeof(double)} / pencils);
 }
 
-void WholeLines::read(std::string_view name, const View& into) {
-  if (!is_shared(into.box)) return source_.read(name, into);
-  share(
+WordSum WholeLines::read_summed(std::string_view name, const View& into) {
+  if (!is_shared(into.box)) return source_.read_summed(name, into);
+  return share(
       into.box, false,
-      [&](const PackedParts& lines) { source_.read(name, std::get<View>(lines.fluctuation)); },
+      [&](const PackedParts& lines) {
+        return source_.read_summed(name, std::get<View>(lines.fluctuation));
+      },
       [&](const PackedParts& piece) { copy_overlap(piece.view(false), into); });
 }
 
-void WholeLines::read_split(std::string_view name, const AnyView& fluctuation,
-                            std::span<double> profile) {
+WordSum WholeLines::read_split(std::string_view name, const AnyView& fluctuation,
+                               std::span<double> profile) {
   if (!is_shared(box_of(fluctuation))) return source_.read_split(name, fluctuation, profile);
-  share(
+  return share(
       box_of(fluctuation), !std::holds_alternative<View>(fluctuation),
-      [&](const PackedParts& lines) { source_.read_split(name, lines.fluctuation, lines.profile); },
+      [&](const PackedParts& lines) {
+        return source_.read_split(name, lines.fluctuation, lines.profile);
+      },
       [&](const PackedParts& piece) { copy_parts(piece.view(), fluctuation, profile); });
 }
 
@@ -46,30 +50,38 @@ bool WholeLines::is_shared(const Box& box) const {
   return along_x_ && box.x == block.x && box.z == block.z;
 }
 
-void WholeLines::share(const Box& box, bool is_float, const ReadLines& read_lines,
-                       const Take& take) {
+WordSum WholeLines::share(const Box& box, bool is_float, const ReadLines& read_lines,
+                          const Take& take) {
   const Index pencils = along_x_->size();
   const Index heights_in_round = std::max<Index>(kMostValuesInRound / (box.z.size() * grid_.nx), 1);
   const Index rounds = ceil_div(ceil_div(box.y.size(), pencils), heights_in_round);
+  WordSum sum = 0;  // of what this rank reads and receives, less what it sends
   for (Index round = 0; round < rounds; ++round) {
     const auto heights_of = [&](Index place) {
       return box.y.part(place, pencils).part(round, rounds);
     };
     const Box own{heights_of(along_x_->place()), box.z, {0, grid_.nx}};
     SplitArray lines(own, {is_float, true});
-    if (!own.empty()) read_lines(lines.parts());
+    if (!own.empty()) sum += read_lines(lines.parts());
     for (Index distance = 1; distance <= pencils; ++distance) {
       const Index to = wrap(along_x_->place() + distance, pencils);
       const Box piece{own.y, own.z, team_.layout.x_range(to)};
       Message message = team_.mesh.allocate(PackedParts::bytes(piece, is_float));
-      copy_parts(lines.view(), {message.bytes().data(), piece, is_float});
+      const PackedParts sent(message.bytes().data(), piece, is_float);
+      copy_parts(lines.view(), sent);
+      sum -= word_sum(sent.fluctuation);
       along_x_->send(to, std::move(message));
     }
+    sum -= word_sum(lines.parts().profile);
     for (Index count = 0; count < pencils; ++count) {
       const Arrival arrival = along_x_->receive();
-      take({arrival.message.bytes().data(), {heights_of(arrival.from), box.z, box.x}, is_float});
+      const PackedParts got(arrival.message.bytes().data(),
+                            {heights_of(arrival.from), box.z, box.x}, is_float);
+      sum += word_sum(got.fluctuation, got.profile);
+      take(got);
     }
   }
+  return sum;
 }
 
 }  // namespace millrace::inline solver

@@ -14,23 +14,23 @@
 
 namespace millrace::inline solver {
 
-class WholeLines : public ArraySource {
+class WholeLines : public SummingSource {
  public:
   // `source` gives arrays on `grid` from the dataset of `stored`, and is used as it is unless that
   // is whole in x. Every rank constructs it at the same point.
   WholeLines(ArraySource& source, const Manifest& stored, const Grid& grid, Team& team);
 
   // The ranks along x read their own blocks together: the same arrays, at the same heights.
-  void read(std::string_view name, const View& into) override;
-  void read_split(std::string_view name, const AnyView& fluctuation,
-                  std::span<double> profile) override;
+  WordSum read_summed(std::string_view name, const View& into) override;
+  WordSum read_split(std::string_view name, const AnyView& fluctuation,
+                     std::span<double> profile) override;
 
  private:
-  using ReadLines = std::function<void(const PackedParts& lines)>;
+  using ReadLines = std::function<WordSum(const PackedParts& lines)>;
   using Take = std::function<void(const PackedParts& piece)>;
 
   bool is_shared(const Box& box) const;
-  void share(const Box& box, bool is_float, const ReadLines& read_lines, const Take& take);
+  WordSum share(const Box& box, bool is_float, const ReadLines& read_lines, const Take& take);
 
   ArraySource& source_;
   const Grid& grid_;

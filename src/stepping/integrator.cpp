@@ -381,12 +381,19 @@ void Integrator<Real>::read_state(ByteView scalars, ArraySource& arrays) {
   now_.means.set_remainders(saved.remainders);
   if (saved.is_split) {
     const auto read = [&](std::string_view name, const BasicView<Real>& to, MeanProfile& profile) {
-      arrays.read_split(name, to, profile.inside());
+      const WordSum sum = arrays.read_split(name, to, profile.inside());
       stepper_.take_sums(to);
+      const WordSum of_profile = word_sum(profile.inside());
+      require_as_read(word_sum(to) + of_profile, sum, name);
+      return of_profile;
     };
+    WordSum of_means = 0;
     for (Index field = 0; field < std::ssize(kinds); ++field)
-      read(kinds[field].name, now_.fluctuations[field], now_.means[field]);
+      of_means += read(kinds[field].name, now_.fluctuations[field], now_.means[field]);
     now_.means.seal();
+    for (Index field = 0; field < std::ssize(kinds); ++field)
+      of_means -= word_sum(now_.means[field].inside());
+    require_same_sum(of_means, 0, "a mean profile, after it was read");
     read(kPressure, pressures_.p, hydrostatic_);
     read(kPressureBefore, pressures_.p_before, hydrostatic_);
     hydrostatic_[settings.grid.ny()] = hydrostatic_[settings.grid.ny() - 1];
@@ -400,20 +407,23 @@ template <class Real>
 void Integrator<Real>::split_stored(ArraySource& arrays, bool has_p_before) {
   Buffer values(block.box.size());
   const View whole = View::packed(values.data(), block.box);
-  for (Index field = 0; field < std::ssize(kinds); ++field) {
-    arrays.read(kinds[field].name, whole);
-    split(block, whole, now_.fluctuations[field], now_.means[field]);
-    stepper_.take_sums(now_.fluctuations[field]);
-  }
+  const auto read = [&](std::string_view name, const BasicView<Real>& to, const auto& convert) {
+    const WordSum sum = arrays.read_summed(name, whole);
+    convert(to);
+    stepper_.take_sums(to);
+    require_as_read(word_sum(whole), sum, name);
+  };
+  for (Index field = 0; field < std::ssize(kinds); ++field)
+    read(kinds[field].name, now_.fluctuations[field],
+         [&](const BasicView<Real>& to) { split(block, whole, to, now_.means[field]); });
   std::ranges::fill(now_.means[kV].inside(), 0.0);
   now_.means.seal();
   stepper_.mean_equations().find_hydrostatic(now_.means, history_.time, hydrostatic_);
-  arrays.read(kPressure, whole);
-  subtract(block, whole, hydrostatic_, pressures_.p);
-  stepper_.take_sums(pressures_.p);
-  if (has_p_before) arrays.read(kPressureBefore, whole);
-  subtract(block, whole, hydrostatic_, pressures_.p_before);
-  stepper_.take_sums(pressures_.p_before);
+  const auto less_hydrostatic = [&](const BasicView<Real>& to) {
+    subtract(block, whole, hydrostatic_, to);
+  };
+  read(kPressure, pressures_.p, less_hydrostatic);
+  read(has_p_before ? kPressureBefore : kPressure, pressures_.p_before, less_hydrostatic);
 }
 
 template <class Real>

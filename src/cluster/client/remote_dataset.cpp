@@ -48,23 +48,28 @@ struct Target {
         takes ? profile.subspan(part.y.begin - box().y.begin, part.y.size()) : std::span<double>()};
   }
 
-  void read_from(ArraySource& source, std::string_view name) const {
-    if (!is_split) return source.read(name, std::get<View>(values));
+  WordSum read_from(ArraySource& source, std::string_view name) const {
+    if (!is_split) return source.read_summed(name, std::get<View>(values));
     std::vector<double> unwanted(box().y.size());
-    source.read_split(name, values, profile.empty() ? unwanted : profile);
+    const WordSum sum = source.read_split(name, values, profile.empty() ? unwanted : profile);
+    return sum - word_sum(unwanted);
   }
 
   // From a coordinator's answer.
-  void take(std::string bytes, std::string_view name) const {
+  WordSum take(std::string bytes, std::string_view name) const {
     const Index expected =
         is_split ? PackedParts::bytes(box(), is_float()) : box().size() * Index{sizeof(double)};
     if (std::ssize(bytes) != expected)
       fail("the cluster sent {} bytes for {} values of {}", bytes.size(), box().size(), name);
-    if (!is_split)
-      return copy_overlap(View::packed(reinterpret_cast<double*>(bytes.data()), box()),
-                          std::get<View>(values));
+    const WordSum sum = word_sum(bytes_of(bytes));
+    if (!is_split) {
+      copy_overlap(View::packed(reinterpret_cast<double*>(bytes.data()), box()),
+                   std::get<View>(values));
+      return sum;
+    }
     const PackedParts sent(bytes.data(), box(), is_float());
     copy_parts(sent.view(), values, profile.empty() ? sent.profile : profile);
+    return profile.empty() ? sum - word_sum(sent.profile) : sum;
   }
 
   AnyView values;
@@ -106,22 +111,22 @@ class Access {
     return parts;
   }
 
-  // False if a coordinator must read it. That includes any new damage, since the leader takes no
+  // Nothing if a coordinator must read it. That includes any new damage, since the leader takes no
   // client's word for that.
-  bool read(Index shard, std::string_view name, const Target& into) {
+  std::optional<WordSum> read(Index shard, std::string_view name, const Target& into) {
     Slot& slot = slots_[shard];
     const std::lock_guard lock(slot.mutex);
-    if (slot.has_failed) return false;
+    if (slot.has_failed) return std::nullopt;
     if (!slot.reader) open(shard);
     const std::size_t known_damage = slot.reader->damage().size();
     try {
-      into.read_from(*slot.reader, name);
-      return slot.reader->damage().size() == known_damage;
+      const WordSum sum = into.read_from(*slot.reader, name);
+      if (slot.reader->damage().size() == known_damage) return sum;
     } catch (const Unreadable&) {
       slot.has_failed = true;
       if (!has_failed()) failed_at_ = monotonic_seconds();
-      return false;
     }
+    return std::nullopt;
   }
 
  private:
@@ -164,21 +169,23 @@ class Access {
   std::deque<Index> opened_;
 };
 
-class RemoteArrays : public ArraySource {
+class RemoteArrays : public SummingSource {
  public:
   RemoteArrays(std::shared_ptr<Transfer> transfer, DatasetId id, const Json& header)
       : transfer_(std::move(transfer)),
         id_(std::move(id)),
         access_(std::make_shared<Access>(id_, header)) {}
 
-  void read(std::string_view name, const View& into) override { fill(name, {into}); }
-  void read_split(std::string_view name, const AnyView& fluctuation,
-                  std::span<double> profile) override {
-    fill(name, {fluctuation, true, profile});
+  WordSum read_summed(std::string_view name, const View& into) override {
+    return fill(name, {into});
+  }
+  WordSum read_split(std::string_view name, const AnyView& fluctuation,
+                     std::span<double> profile) override {
+    return fill(name, {fluctuation, true, profile});
   }
 
  private:
-  void fill(std::string_view name, const Target& into) {
+  WordSum fill(std::string_view name, const Target& into) {
     const std::shared_ptr<Access> access = fresh_access();
     std::vector<Access::Part> parts = access->parts_of(name, into.box());
     if (parts.empty() || (!access->is_direct(*transfer_) && into.box().size() <= kSlabPoints))
@@ -189,19 +196,22 @@ class RemoteArrays : public ArraySource {
     const Index count = std::ssize(parts);
     std::rotate(parts.begin(), parts.begin() + count * (reads_++ % kReaders) / kReaders,
                 parts.end());
+    std::atomic<WordSum> sum = 0;
     for (Index first = 0; first < count; first += kLinksAtOnce) {
       const auto some = std::span(parts).subspan(first, std::min(kLinksAtOnce, count - first));
       if (some.size() > 1 && access->is_direct(*transfer_)) open_links(*access, some, name, into);
       for_each_in_lanes(0, std::ssize(some), kLanesOfARead, [&](Index number) {
-        read_part(*access, some[number].shard, name, into.sub(some[number].box));
+        sum += read_part(*access, some[number].shard, name, into.sub(some[number].box));
       });
     }
     // Only now, or a save that was lost before the transfer began would be waited for.
     transfer_->note_progress();
+    return sum;
   }
 
-  void read_part(Access& access, Index shard, std::string_view name, const Target& into) {
-    if (!access.is_direct(*transfer_) || !access.read(shard, name, into)) relay(name, into);
+  WordSum read_part(Access& access, Index shard, std::string_view name, const Target& into) {
+    const auto sum = access.is_direct(*transfer_) ? access.read(shard, name, into) : std::nullopt;
+    return sum ? *sum : relay(name, into);
   }
 
   // Each new link reads one cell, whose chunk its reader keeps. So many whole parts at once would
@@ -227,14 +237,17 @@ class RemoteArrays : public ArraySource {
     return access_;
   }
 
-  void relay(std::string_view name, const Target& into) {
+  WordSum relay(std::string_view name, const Target& into) {
     const std::vector<Box> slabs = slabs_of(into.box(), kSlabPoints);
+    std::atomic<WordSum> sum = 0;
     for_each_in_lanes(0, std::ssize(slabs), kLanesOfARead, [&](Index index) {
       const Box& slab = slabs[index];
       Json wanted{{"dataset", id_}, {"array", name}, {"box", slab}};
       if (into.is_split) wanted["fluctuation"] = into.is_float() ? "float32" : "float64";
-      into.sub(slab).take(transfer_->carry({"POST", "/v1/datasets/read", wanted.dump()}), name);
+      sum +=
+          into.sub(slab).take(transfer_->carry({"POST", "/v1/datasets/read", wanted.dump()}), name);
     });
+    return sum;
   }
 
   std::shared_ptr<Transfer> transfer_;

@@ -5,6 +5,8 @@
 #include <span>
 #include <unsupported/Eigen/FFT>
 
+#include "base/wrong_bits.hpp"
+
 namespace millrace::inline files {
 namespace {
 
@@ -46,17 +48,29 @@ const View& AlignedCells::values_of(Variable variable) {
   Box box = cells_;
   if (variable == Variable::v) ++box.y.end;
   if (variable == Variable::w) ++box.z.end;
-  std::vector<double>& values = storage_[index_of(variable)];
-  values.resize(box.size());  // which leaves v at the upper wall 0
-  const View all = View::packed(values.data(), box);
-  stored_.read(array_of(variable, settings_), all.sub(box.intersect(grid.cells())));
+  const std::string name = array_of(variable, settings_);
+  std::vector<double> fetched(box.size());  // which leaves v at the upper wall 0
+  const View all = View::packed(fetched.data(), box);
+  WordSum sum = stored_.read_summed(name, all.sub(box.intersect(grid.cells())));
   if (box.z.end > grid.nz) {
     View first_lines = all.sub({box.y, {grid.nz, grid.nz + 1}, box.x});
     first_lines.box.z = {0, 1};
-    stored_.read(array_of(variable, settings_), first_lines);
+    sum += stored_.read_summed(name, first_lines);
   }
+  std::vector<double>& values = storage_[index_of(variable)];
+  values = fetched;
   shift_to_walls(values, grid, field_.frame_velocity, field_.time);
-  return view = all;
+  require_as_read(word_sum(fetched), sum, name);
+  // No sum outlasts a shift, so it is made twice.
+  shift_to_walls(fetched, grid, field_.frame_velocity, field_.time);
+  sum_ += word_sum(fetched);
+  return view = View::packed(values.data(), box);
+}
+
+void AlignedCells::verify() const {
+  WordSum found = 0;
+  for (const std::vector<double>& values : storage_) found += word_sum(values);
+  require_same_sum(found, sum_, "a field that was being aligned");
 }
 
 void AlignedCells::read(std::string_view name, const View& into) {

@@ -23,6 +23,8 @@ class AlignedCells : public ArraySource {
   void read(std::string_view name, const View& into) override;
   // The mean of the values on the cell's two faces, or one at its centre itself.
   double at_centre(Variable variable, Index j, Index k, Index i);
+  // After their last use. Throws WrongBits if any that it has fetched has changed.
+  void verify() const;
 
  private:
   const View& values_of(Variable variable);
@@ -33,6 +35,7 @@ class AlignedCells : public ArraySource {
   Box cells_;
   std::array<std::vector<double>, kMostVariables> storage_;
   std::array<View, kMostVariables> views_;
+  WordSum sum_ = 0;  // of all that is stored
 };
 
 }  // namespace millrace::inline files

@@ -3,6 +3,7 @@
 
 #include "base/build.hpp"
 #include "base/json.hpp"
+#include "base/wrong_bits.hpp"
 #include "files/export/additions.hpp"
 #include "files/export/aligned_cells.hpp"
 #include "files/export/field_arrays.hpp"
@@ -16,18 +17,29 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kBeingWritten = "a field that was being written";
+
 // Where a variable's region lies in the file that is being filled.
 struct Target {
   Box places;
   Index offset;
   bool is_single;
 
-  void write(File& file, Index first, std::span<const double> values) const {
+  // Returns the sum that the values have once they are written.
+  WordSum write(File& file, Index first, std::span<const double> values) const {
     static_assert(std::endian::native == std::endian::little);
-    if (!is_single) return file.write_at(offset + first * Index{sizeof(double)}, bytes_of(values));
-    thread_local std::vector<float> rounded;
-    rounded.assign(values.begin(), values.end());
-    file.write_at(offset + first * Index{sizeof(float)}, bytes_of(std::span(rounded)));
+    if (is_single) {
+      thread_local std::vector<float> rounded;
+      rounded.assign(values.begin(), values.end());
+      const ByteView bytes = bytes_of(std::span(rounded));
+      file.write_at(offset + first * Index{sizeof(float)}, bytes);
+      const WordSum written = word_sum(bytes);
+      std::ranges::copy(values, rounded.begin());
+      require_same_sum(written, word_sum(bytes), kBeingWritten);
+    } else {
+      file.write_at(offset + first * Index{sizeof(double)}, bytes_of(values));
+    }
+    return word_sum(values);
   }
 };
 
@@ -39,16 +51,20 @@ void copy_tile(ArraySource& arrays, const std::string& name, const Tile& tile,
   thread_local std::vector<double> values;
   values.resize(std::max<std::size_t>(values.size(), source.size()));
   const View read = View::packed(values.data(), source);
-  arrays.read(name, read);
-  double* kept = values.data();
-  if (source.size() == places.size()) {
-    for (double& value : std::span(kept, source.size())) value += added;
-  } else {
-    for (Index j = source.y.begin; j < source.y.end; ++j)
-      for (Index k = source.z.begin; k < source.z.end; k += selection.z_stride)
-        for (Index i = 0; i < source.x.size(); i += selection.x_stride)
-          *kept++ = read.line(j, k)[i] + added;
-  }
+  WordSum sum = arrays.read_summed(name, read);  // of what has yet to be written
+  std::vector<double> kept(places.x.size());
+  double* next = values.data();
+  for (Index j = source.y.begin; j < source.y.end; ++j)
+    for (Index k = source.z.begin; k < source.z.end; ++k) {
+      const std::span<const double> line(read.line(j, k), source.x.size());
+      const bool is_kept = (k - source.z.begin) % selection.z_stride == 0;
+      if (is_kept)
+        for (Index i = 0; i < std::ssize(kept); ++i) kept[i] = line[i * selection.x_stride] + added;
+      sum -= word_sum(line);
+      if (!is_kept) continue;
+      sum += word_sum(kept);
+      next = std::ranges::copy(kept, next).out;
+    }
 
   const Box& all = target.places;
   const Index planes = places.z == all.z ? places.y.size() : 1;
@@ -56,8 +72,10 @@ void copy_tile(ArraySource& arrays, const std::string& name, const Tile& tile,
   for (Index j = 0; j < places.y.size(); j += planes) {
     const Index line =
         (places.y.begin + j - all.y.begin) * all.z.size() + places.z.begin - all.z.begin;
-    target.write(file, line * all.x.size(), std::span(values).subspan(j / planes * run, run));
+    sum -=
+        target.write(file, line * all.x.size(), std::span(values).subspan(j / planes * run, run));
   }
+  require_same_sum(sum, 0, kBeingWritten);
 }
 
 // What takes each stored variable to the walls' frame, and p to a mean of zero.
@@ -73,12 +91,16 @@ void copy_centres(AlignedCells& cells, const FieldArray& array, const Tile& tile
   for (Index place = places.z.begin; place < places.z.end; ++place) {
     const Index k = source.z.begin + (place - places.z.begin) * selection.z_stride;
     double* next = run.data();
-    for (Index j = source.y.begin; j < source.y.end; j += selection.y_stride)
+    WordSum sum = 0;
+    for (Index j = source.y.begin; j < source.y.end; j += selection.y_stride) {
+      const double* const first = next;
       for (Index i = source.x.begin; i < source.x.end; i += selection.x_stride)
         for (const Variable own : array.variables)
           *next++ = cells.at_centre(own, j, k, i) + added[index_of(own)];
+      sum += word_sum(std::span<const double>(first, next));
+    }
     const Index line = (place - all.z.begin) * all.y.size() + places.y.begin - all.y.begin;
-    target.write(file, line * all.x.size() * width, run);
+    require_same_sum(target.write(file, line * all.x.size() * width, run), sum, kBeingWritten);
   }
 }
 
@@ -301,10 +323,14 @@ class FieldExport {
     };
     if (!aligned_) return copy(*save_.arrays, tile.variable);
     AlignedCells cells(*save_.arrays, field_, job_.settings(), tile.source);
-    if (tile.variable != Variable::p) return copy(cells, tile.variable);
-    for (const Variable variable : variables_) copy(cells, variable);
-    for (Index array = std::ssize(variables_); array < std::ssize(arrays_); ++array)
-      copy_centres(cells, arrays_[array], tile, selection_, added, file, targets[array]);
+    if (tile.variable == Variable::p) {
+      for (const Variable variable : variables_) copy(cells, variable);
+      for (Index array = std::ssize(variables_); array < std::ssize(arrays_); ++array)
+        copy_centres(cells, arrays_[array], tile, selection_, added, file, targets[array]);
+    } else {
+      copy(cells, tile.variable);
+    }
+    cells.verify();
   }
 
   void write_index(const FolderLock& lock, const Additions& additions) const {

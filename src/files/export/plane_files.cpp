@@ -101,16 +101,20 @@ class PlaneReader {
     for (const Box& slab : slabs_of({all, stored_[0], stored_[1]}, kRecordedValuesAtOnce)) {
       fetched_.resize(slab.size());
       const View values = View::packed(fetched_.data(), slab);
-      arrays.read(plane_array(stretch.plane.value()), values);
+      const std::string name = plane_array(stretch.plane.value());
+      const WordSum sum = arrays.read_summed(name, values);
       for (Index layer = slab.y.begin; layer < slab.y.end; ++layer) {
         const Index record = layer / layers - stretch.first, first = layer % layers * in_layer;
         for (Index variable = first; variable < std::min(first + in_layer, plane_.quantities());
              ++variable) {
           unpack({values.line(layer, slab.z.begin), static_cast<std::size_t>(values.stride_y)},
                  variable, stretch.instants[record]);
+          const WordSum unpacked = word_sum(own_);
           visit(variable, part_of(record, slab.z), own_);
+          require_as_read(word_sum(own_), unpacked, name);
         }
       }
+      require_as_read(word_sum(values), sum, name);
     }
   }
 

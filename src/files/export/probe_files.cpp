@@ -77,7 +77,9 @@ class ProbeReader {
       box.z = {first, std::min(first + at_once, std::ssize(instants))};
       buffer_.resize(box.size());
       read(View::packed(buffer_.data(), box));
+      const WordSum sum = word_sum(buffer_);
       visit(instants.subspan(first, box.z.size()), View::packed(buffer_.data(), box));
+      require_as_read(word_sum(buffer_), sum, "probes");
     }
   }
 

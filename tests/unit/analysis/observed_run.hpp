@@ -24,10 +24,11 @@ class Pieces : public ArraySource {
   void read(std::string_view name, const View& into) override {
     for (const SplitArray& piece : covering(name, into.box)) copy_overlap(piece.view(), into);
   }
-  void read_split(std::string_view name, const AnyView& fluctuation,
-                  std::span<double> profile) override {
+  WordSum read_split(std::string_view name, const AnyView& fluctuation,
+                     std::span<double> profile) override {
     for (const SplitArray& piece : covering(name, box_of(fluctuation)))
       copy_parts(piece.view(), fluctuation, profile);
+    return word_sum(fluctuation, profile);
   }
 
  private:

@@ -1,8 +1,11 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "analysis/observers.hpp"
 #include "analysis/records/records.hpp"
 #include "base/json.hpp"
+#include "base/wrong_bits.hpp"
+#include "files/export/additions.hpp"
 #include "files/export/writers.hpp"
 
 namespace millrace::inline files {
@@ -103,6 +106,58 @@ TEST(RecordFiles, AStepThatTwoDatasetsHaveIsExportedOnce) {
 
 TEST(RecordFiles, TheJobsListNumbersPlanesWhoseFirstRecordsAreGone) {
   EXPECT_EQ(exported({{{2, 1}}, {1, 2}}), (Positions{1, 2}));
+}
+
+// A bit flips while the values wait for the rest of their box.
+class Struck : public Uniform {
+ public:
+  Struck() : Uniform(1) {}
+
+  WordSum read_summed(std::string_view name, const View& into) override {
+    const WordSum sum = Uniform::read_summed(name, into);
+    *into.first = -*into.first;
+    return sum;
+  }
+};
+
+struct StruckJob : JobWithPlanes {
+  StruckJob() : JobWithPlanes({{1.0}}, {1.0}) {}
+
+  StoredDataset open(const DatasetId& id) override {
+    StoredDataset dataset = JobWithPlanes::open(id);
+    dataset.arrays = std::make_shared<Struck>();
+    dataset.blocks = {settings().grid.cells()};
+    dataset.header.field.grid = settings().grid;
+    dataset.header.scalars["simulation"] = {};
+    dataset.header.scalars["observers"] = ObservedSummary{}.encoded();
+    return dataset;
+  }
+};
+
+TEST(WrongBitsInAnExport, NeverReachAPlane) {
+  StruckJob job;
+  const TemporaryFolder folder;
+  EXPECT_THROW(export_records(job, FolderLock(folder.path(), {})), WrongBits);
+  EXPECT_TRUE(plane_files(folder.path(), "x").empty());
+}
+
+TEST(WrongBitsInAnExport, NeverReachAFieldAndTheNextTryIsRight) {
+  for (const ExportOptions& options :
+       {ExportOptions{}, {.stride = {2, 2, 2}}, {.aligned = true}, {.single_precision = true}}) {
+    StruckJob job;
+    const TemporaryFolder folder;
+    const Path path = folder.path() / "final.h5";
+    StoredDataset save = job.open(job.records().front());
+    const auto write = [&] {
+      write_field(job, save, path, options, FolderLock(folder.path(), {}),
+                  Additions(folder.path()));
+    };
+    EXPECT_THROW(write(), WrongBits);
+    EXPECT_FALSE(std::filesystem::exists(path));
+    save.arrays = std::make_shared<Uniform>(1);
+    write();
+    EXPECT_EQ(std::ranges::min(hdf5::Reader(path).find("u")->read_all()), 1);
+  }
 }
 
 }  // namespace

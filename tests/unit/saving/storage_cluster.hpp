@@ -76,7 +76,8 @@ inline bool reads_known_parts(ArraySource& source, std::string_view array, const
   SplitArray known = known_parts(array, box, form), split(box, form), whole(box, {});
   const PackedParts parts = split.parts();
   std::ranges::fill(parts.profile, -1);
-  source.read_split(array, parts.fluctuation, parts.profile);
+  const WordSum of_parts = source.read_split(array, parts.fluctuation, parts.profile);
+  if (of_parts != word_sum(parts.fluctuation, parts.profile)) return false;
   source.read(array, std::get<View>(whole.parts().fluctuation));
   const SplitView sum = known.view(), read_sum = whole.view();
   const SplitView rest = known.parts().view(false), read_rest = parts.view(false);

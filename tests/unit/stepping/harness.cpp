@@ -33,10 +33,11 @@ void Arrays::read(std::string_view name, const View& into) {
   copy_overlap(ConstView::packed(values_.at(std::string(name)).data(), cells_), into);
 }
 
-void Arrays::read_split(std::string_view name, const AnyView& fluctuation,
-                        std::span<double> profile) {
+WordSum Arrays::read_split(std::string_view name, const AnyView& fluctuation,
+                           std::span<double> profile) {
   for (const SplitArray& piece : pieces_.at(std::string(name)))
     copy_parts(piece.view(), fluctuation, profile);
+  return word_sum(fluctuation, profile);
 }
 
 void Arrays::add(const NamedArray& piece) {

@@ -21,8 +21,8 @@ class Arrays : public ArraySource {
 
   void read(std::string_view name, const View& into) override;
   // Only of what `add` was given. Changes through operator[] do not reach it.
-  void read_split(std::string_view name, const AnyView& fluctuation,
-                  std::span<double> profile) override;
+  WordSum read_split(std::string_view name, const AnyView& fluctuation,
+                     std::span<double> profile) override;
   void add(const NamedArray& piece);
   View operator[](const std::string& name);
   const std::map<std::string, std::vector<double>>& values() const { return values_; }

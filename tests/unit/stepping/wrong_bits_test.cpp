@@ -2,7 +2,6 @@
 #include "base/wrong_bits.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -264,21 +263,35 @@ TEST_P(EachMethod, ABlowUpIsNotTakenForWrongBits) {
   });
 }
 
-TEST(Restore, KnownIssueAFlipInAFieldThatIsBeingReadIsNotFound) {
+TEST(Restore, AFlipInAFieldThatIsBeingReadIsFound) {
   struct Struck : Arrays {
-    explicit Struck(const Arrays& sound) : Arrays(sound) {}
-    void read_split(std::string_view name, const AnyView& into,
-                    std::span<double> profile) override {
-      Arrays::read_split(name, into, profile);
-      flip(*std::get<View>(into).first, 0);
+    Struck(const Arrays& sound, std::string_view array) : Arrays(sound), struck(array) {}
+    WordSum read_summed(std::string_view name, const View& into) override {
+      const WordSum sum = Arrays::read_summed(name, into);
+      if (name == struck) flip(*into.first, 0);
+      return sum;
     }
+    WordSum read_split(std::string_view name, const AnyView& into,
+                       std::span<double> profile) override {
+      const WordSum sum = Arrays::read_split(name, into, profile);
+      if (name == struck) flip(name == "w" ? profile[3] : *std::get<View>(into).first, 0);
+      return sum;
+    }
+    std::string_view struck;
   };
   Outcome saved = simulate(heated_channel(), {});
-  Struck source(saved.arrays);
-  const std::string found = finding(
-      {.steps = 0, .saved = &saved},
-      [&](Simulation& simulation, Team&) { simulation.restore(saved.scalars, source); }, verify);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(found, ""), "found");
+  for (const bool is_split : {true, false}) {
+    if (!is_split) unsplit(saved);
+    for (const char* array : {"u", "w", "scalar_heat", "p"}) {
+      Struck source(saved.arrays, array);
+      const auto restore = [&](Simulation& simulation, Team&) {
+        simulation.restore(saved.scalars, source);
+      };
+      EXPECT_THAT(finding({.steps = 0, .saved = &saved}, restore, verify),
+                  testing::HasSubstr("after it was read"))
+          << array;
+    }
+  }
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "cluster/coordinator/api/wide_reader.hpp"
 
+#include <atomic>
+
 #include "base/error.hpp"
 #include "base/lanes.hpp"
 
@@ -19,7 +21,7 @@ DatasetReader& WideReader::reader_of(Index lane) {
   return *readers_[lane];
 }
 
-void WideReader::read(std::string_view name, const View& into) {
+WordSum WideReader::read_summed(std::string_view name, const View& into) {
   const std::vector<ShardRecord>& shards = access_.manifest->shards;
   std::map<Index, std::vector<Box>> parts;  // by lane
   Index cells = 0;
@@ -32,10 +34,12 @@ void WideReader::read(std::string_view name, const View& into) {
   if (cells < into.box.size())
     fail<Unreadable>("{} lacks some of the wanted cells of \"{}\"", access_.manifest->id.text(),
                      name);
+  std::atomic<WordSum> sum = 0;
   for_each_in_lanes(0, std::ssize(parts), kLanes, [&](Index number) {
     const auto& [lane, boxes] = *std::next(parts.begin(), number);
-    for (const Box& box : boxes) reader_of(lane).read(name, into.sub(box));
+    for (const Box& box : boxes) sum += reader_of(lane).read_summed(name, into.sub(box));
   });
+  return sum;
 }
 
 }  // namespace millrace::coordinator

@@ -7,11 +7,11 @@
 namespace millrace::coordinator {
 
 // As DatasetReader.
-class WideReader : public ArraySource {
+class WideReader : public SummingSource {
  public:
   WideReader(leader::DatasetAccess access, ClusterKey key);
 
-  void read(std::string_view name, const View& into) override;
+  WordSum read_summed(std::string_view name, const View& into) override;
 
  private:
   // A prime, so that the shards of a layout's row or column fall to different lanes.
