@@ -59,13 +59,17 @@ def opened(path, into):
     return into
 
 
-def as_if_in_place(stored):
-    """Forgets the times which show that a folder is a copy, whose new jobs' ids would leap."""
+def drop_from_disk_record(path, *keys):
     xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
     xxh3.argtypes, xxh3.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint64
+    record = json.loads(path.read_text())
+    for key in *keys, "checksum":
+        record.pop(key, None)
+    text = json.dumps(record, sort_keys=True, separators=(",", ":")).encode()
+    path.write_text(json.dumps(record | {"checksum": f"{xxh3(text, len(text)):016x}"}))
+
+
+def as_if_in_place(stored):
+    """Forgets the times which show that a folder is a copy, whose new jobs' ids would leap."""
     for path in stored.glob("run/cluster/nodes/coordinator-*/disk.json"):
-        record = json.loads(path.read_text())
-        for key in "born", "stamp", "checksum":
-            record.pop(key, None)
-        text = json.dumps(record, sort_keys=True, separators=(",", ":")).encode()
-        path.write_text(json.dumps(record | {"checksum": f"{xxh3(text, len(text)):016x}"}))
+        drop_from_disk_record(path, "born", "stamp")

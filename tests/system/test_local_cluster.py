@@ -82,6 +82,19 @@ def test_a_copy_of_a_cluster_does_not_answer_for_the_original(start_cluster, cas
     assert copy.status(job)["state"] == original.up().status(job)["state"] == "finished"
 
 
+def test_nor_does_a_copy_of_three_coordinators_to_a_user(start_cluster, case, tmp_path):
+    original = start_cluster(workers=1, coordinators=3)
+    original.command("user", "add", "ada", "--out", tmp_path / "ada")
+    ada = Cluster(tmp_path / "ada")
+    job = ada.submit(case())
+    ada.wait_for(job)
+    original.down()
+    copy = Cluster(shutil.copytree(original.folder, tmp_path / "copy")).up()
+    original.up()
+    ada.command("delete", job)
+    assert copy.status(job)["state"] == "finished" and not original.json("queue")
+
+
 def test_nor_does_one_that_keeps_its_ports(start_cluster, case, tmp_path):
     original = start_cluster(workers=1, coordinators=3)
     job = original.submit(case())

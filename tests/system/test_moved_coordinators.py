@@ -19,9 +19,13 @@ def move(cluster, name):
     millrace("cluster", "replace", name, "--dir", cluster.folder, "--host", address)
 
 
-def stop_once_all_have_aged(nodes):
+def wait_until_all_have_aged(nodes):
     wait_until(lambda: all(json.loads((nodes.data(name) / "disk.json").read_text())["age"] > 1
                            for name in nodes.coordinators))
+
+
+def stop_once_all_have_aged(nodes):
+    wait_until_all_have_aged(nodes)
     nodes.cluster.down()
 
 
@@ -101,13 +105,23 @@ def test_a_replaced_one_that_returns_leaves_its_successor_alone(start_cluster, c
         assert cluster.watch(job) == rows
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="etcd learns of a move only through a quorum, and none can call another")
-def test_three_that_have_moved_at_once_make_a_quorum(start_cluster):
-    cluster = start_cluster(workers=1, coordinators=3)
+@pytest.mark.parametrize("count, moved, late", [(3, 3, 0), (3, 2, 1), (5, 5, 1), (5, 4, 0)])
+def test_those_that_have_moved_at_once_make_a_quorum_with_every_commit(
+    start_cluster, case, count, moved, late
+):
+    cluster = start_cluster(workers=1, coordinators=count)
     with Nodes(cluster) as nodes:
-        stop_once_all_have_aged(nodes)
-        for name in nodes.coordinators:
+        names = nodes.coordinators
+        wait_until_all_have_aged(nodes)
+        nodes.kill(*(names[:1] if count == 3 else [names[0], names[-1]]))  # these lack the job
+        job = cluster.submit(case())
+        rows = cluster.watch(job)
+        nodes.kill(*names, *nodes.workers)
+        for name in names[:moved]:
             move(cluster, name)
-        nodes.start(*nodes.coordinators, *nodes.workers)
-        wait_until(lambda: any(status == 200 for status, _ in nodes.answers()), timeout=25)
+        nodes.start(*names[:count - late], *nodes.workers)
+        wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
+        nodes.start(*names[count - late:])
+        nodes.wait_for_all()
+        nodes.kill(*names[1:1 + count // 2])
+        assert cluster.watch(job) == rows

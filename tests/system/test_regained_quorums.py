@@ -1,13 +1,18 @@
 """Restores and losses after which the coordinators must find a quorum, at any pace of starting."""
 
+import contextlib
 import json
+import os
 import random
 import shutil
+import signal
+from pathlib import Path
 
 import pytest
 
 from api import Api
-from cluster import holds_for, wait_until
+from archives import drop_from_disk_record
+from cluster import children_of, holds_for, wait_until
 from nodes import Nodes
 
 
@@ -21,10 +26,21 @@ def wait_until_all_pass(nodes, key, margin, beyond=None):
                            for name in nodes.coordinators))
 
 
-@pytest.mark.parametrize("count, newer, backups_ran, seed", [
-    (3, 1, False, 0), (3, 1, True, 1), (3, 2, True, 4), (5, 1, True, 3)])
+def etcds_of(nodes):
+    found = set()
+    for group in nodes.groups(*nodes.coordinators):
+        for pid in children_of(group):
+            with contextlib.suppress(OSError):
+                if "--data-dir" in Path(f"/proc/{pid}/cmdline").read_text():
+                    found.add(pid)
+    return found
+
+
+@pytest.mark.parametrize("count, newer, backups_ran, seed, is_of_0_4", [
+    (3, 1, False, 0, False), (3, 1, True, 1, False), (3, 2, True, 4, False), (5, 1, True, 3, False),
+    (3, 1, True, 2, True)])
 def test_newer_folders_prevail_over_backups_that_no_worker_has_seen(
-    start_cluster, case, tmp_path, count, newer, backups_ran, seed
+    start_cluster, case, tmp_path, count, newer, backups_ran, seed, is_of_0_4
 ):
     cluster = start_cluster(workers=1, coordinators=count)
     with Nodes(cluster) as nodes:
@@ -48,11 +64,66 @@ def test_newer_folders_prevail_over_backups_that_no_worker_has_seen(
             wait_until_all_pass(nodes, "age", 2, beyond=newest)
             nodes.kill(*names)
         for name in names[:newer]:
+            if is_of_0_4:
+                drop_from_disk_record(
+                    tmp_path / name / "disk.json", "witnessed_vouched", "upgraded_age", "heir")
             nodes.put_back(name, tmp_path / name)
         for started, name in enumerate(random.Random(seed).sample(names, count), 1):
             nodes.start(name)
             wait_until(lambda: len(nodes.answers()) == started)
         nodes.start(*nodes.workers)
+        nodes.wait_for_all()
+        assert cluster.watch(job) == rows
+
+
+def test_a_doubted_disk_does_not_overwrite_backups_from_its_doubt_that_have_gone_on(
+    start_cluster, case, tmp_path
+):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        *pair, third = names = nodes.coordinators
+
+        def wait_for_the_doubt():
+            nodes.wait_for_refusal("older than those seen")
+            wait_until(lambda: [body["ready"] for _, body in nodes.answers("/v1/health")] == [1] * 3)
+
+        wait_until_all_pass(nodes, "vouched_age", 0)
+        nodes.kill(third)
+        cluster.watch(cluster.submit(case()))
+        nodes.kill(*pair)
+        for name in pair:
+            shutil.rmtree(nodes.data(name))
+        nodes.start_from_sole_survivor(third)
+        wait_for_the_doubt()
+        wait_until(lambda: all(record(nodes, name)["shared_doubts"] for name in names))
+        nodes.freeze(*names)
+        for name in pair:
+            shutil.copytree(nodes.data(name), tmp_path / name)
+        nodes.signal(signal.SIGCONT, *names)
+        for _ in range(3):  # so that the third's log has had more elections than the backups' will
+            before = etcds_of(nodes)
+            for pid in before:
+                os.kill(pid, signal.SIGKILL)
+            wait_until(lambda: len(etcds_of(nodes) - before) == 3)
+            wait_for_the_doubt()
+        nodes.kill(*names)
+
+        for name in pair:
+            nodes.put_back(name, tmp_path / name)
+        nodes.start(*pair)
+        nodes.wait_for_refusal("older than those seen")
+        cluster.command("cluster", "accept-loss", "--delete-saves")
+        job = cluster.submit(case())
+        rows = cluster.watch(job)
+        wait_until(lambda: not any(record(nodes, name)["doubted"] for name in pair))
+        nodes.kill(pair[0])
+        wait_until(lambda: "no quorum" in str(nodes.answers()))
+        nodes.start(third)
+        wait_until(lambda: f"newer records of {pair[1]}" in str(nodes.answers()), timeout=20)
+        nodes.kill(third)
+        nodes.start(pair[0])
+        assert cluster.watch(job) == rows
+        nodes.start(third)
         nodes.wait_for_all()
         assert cluster.watch(job) == rows
 

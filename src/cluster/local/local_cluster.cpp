@@ -66,32 +66,36 @@ std::set<std::string> survivors(const Path& nodes_folder) {
   return names;
 }
 
-// A stopped cluster keeps its ports. A lone coordinator moves if they are taken, or if they were
-// chosen for a folder at another path: a copy has the original's keys, and must not answer for it.
-// Several cannot move, because etcd stores its members' addresses. An earlier release did not note
-// the path, and its cluster stays unless it is a run's, since its users' folders name the ports.
+// A stopped cluster keeps its ports, unless they were chosen for a folder at another path: a copy
+// has the original's keys, and must not answer for it. A lone coordinator also moves if they are
+// taken. An earlier release did not note the path, and its cluster stays unless it is a run's,
+// since its users' folders name the ports.
 void settle_ports(const ClusterFolder& folder, const LocalShape& shape, PortClaims& claims) {
   const Path place_file = folder.path / "place.json";
   const Json place{{"format", kPlaceFormat},
                    {"path_sum", checksum(bytes_of(folder.path.string()))}};
   const bool is_noted = fs::exists(place_file) && Json::accept(read_file(place_file)) &&
                         read_versioned_json(place_file, kPlaceFormat) == place;
-  const bool may_stay = is_noted || shape.coordinators > 1 ||
-                        (!fs::exists(place_file) && !fs::exists(folder.path / kRunRecordFile));
+  const bool may_stay =
+      is_noted || (!fs::exists(place_file) && !fs::exists(folder.path / kRunRecordFile));
   const bool is_new = !fs::exists(folder.settings_file());
   ClusterSettings settings = is_new ? ClusterSettings{} : folder.settings();
-  settings.coordinators.resize(shape.coordinators);
-  for (Index index = 0; index < shape.coordinators; ++index) {
-    CoordinatorSettings& coordinator = settings.coordinators[index];
-    // The claim also keeps the new ports from being the same.
-    if (!is_new && claims.reclaim(coordinator.api.port, may_stay ? kDyingSeconds : 0) && may_stay)
-      continue;
-    if (!is_new && shape.coordinators > 1)
+  bool stays = !is_new && may_stay;
+  // The claims also keep the new ports from being the same.
+  for (const CoordinatorSettings& coordinator : settings.coordinators) {
+    if (claims.reclaim(coordinator.api.port, stays ? kDyingSeconds : 0)) continue;
+    if (stays && shape.coordinators > 1)
       fail("{} needs ports {} to {}, which another program is using; stop that first",
            coordinator.name, coordinator.api.port, coordinator.etcd_peer.port);
-    const std::string name = fmt::format("coordinator-{}", index + 1);
-    coordinator =
-        coordinator_at(name, rack_of(index, name, shape), {kLoopback, claims.claim_any()});
+    stays = false;
+  }
+  if (!stays) {
+    settings.coordinators.clear();
+    for (Index index = 0; index < shape.coordinators; ++index) {
+      const std::string name = fmt::format("coordinator-{}", index + 1);
+      settings.coordinators.push_back(
+          coordinator_at(name, rack_of(index, name, shape), {kLoopback, claims.claim_any()}));
+    }
     if (!is_new) folder.write_settings(settings);
   }
   if (is_new) coordinator::init_cluster(folder, settings);

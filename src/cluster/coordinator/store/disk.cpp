@@ -125,7 +125,7 @@ void move_aside(const Site& site, const Path& etcd_data) {
 }  // namespace
 
 MILLRACE_JSON(DiskRecord, owner, age, witnessed, workers, joining, doubted, doubt, spells,
-              shared_doubts, vouched_age, stamp, witnessed_vouched)
+              shared_doubts, vouched_age, stamp, witnessed_vouched, upgraded_age, heir)
 
 std::optional<DiskRecord> read_disk_record(const Site& site) {
   const Path file = record_file(site);
@@ -139,6 +139,11 @@ std::optional<DiskRecord> read_disk_record(const Site& site) {
     fail<BadInput>("{} was written by a newer millrace", file.string());
   stored.emplace("vouched_age", stored.at("age"));
   auto record = stored.get<DiskRecord>();
+  // 0.4.0 noted only the others' ages, so all ages up to the upgrade count as vouched for.
+  if (!stored.contains("witnessed_vouched")) {
+    record.witnessed_vouched = record.witnessed;
+    record.upgraded_age = record.age;
+  }
   if (!stored.contains("spells")) turn_doubts_into_spells(record);
   // Earlier releases made no stamp, and a copy of a running coordinator has the present one.
   if (is_younger_than_its_contents(file, stored.value("born", Index{0})))

@@ -29,6 +29,8 @@ struct DiskRecord {
   Index vouched_age = 0;                       // its last age at which workers stood by its records
   Index stamp = 0;                             // of the folder in which they last did
   DiskAges witnessed_vouched;  // the greatest `vouched_age` that it has seen of each other disk
+  Index upgraded_age = 0;      // at which a release that lacks the former last wrote it
+  std::string heir;            // as in moves.hpp, until it has begun to join that one
   bool operator==(const DiskRecord&) const = default;
 };
 

@@ -66,7 +66,7 @@ bool is_outdated(const std::string& name, const Disks& disks) {
   return std::ranges::any_of(disks, [&](const auto& other) {
     const DiskAges& seen = other.second.witnessed_vouched;
     return !other.second.doubted && seen.contains(name) &&
-           seen.at(name) > disks.at(name).vouched_age;
+           seen.at(name) > std::max(disks.at(name).vouched_age, disks.at(name).upgraded_age);
   });
 }
 

@@ -65,7 +65,19 @@ std::uint32_t crc_after(std::uint32_t crc, std::string_view data) {
 struct Wal {
   std::optional<std::uint32_t> crc;
   std::array<Word, 3> state{};  // the term, the vote and the index that is committed
-  Word last_index = 0;
+  LogEnd end;
+  Path last_file;
+  std::string last_records;  // of that file
+
+  explicit Wal(const Site& site) {
+    std::set<Path> files;
+    for (const auto& file : std::filesystem::directory_iterator(etcd_folder(site) / "member/wal"))
+      if (file.path().extension() == ".wal") files.insert(file);
+    for (const Path& file : files) {
+      last_records = read_file(last_file = file);
+      last_records.resize(read(last_records));
+    }
+  }
 
   // Returns how much of the file is in use.
   std::size_t read(const std::string& file) {
@@ -78,7 +90,10 @@ struct Wal {
       const Word type = record.numbers[0], stored = record.numbers[1];
       crc = type == kCrcType ? crc.value_or(stored) : crc_after(crc.value_or(0), record.data);
       if (crc != stored) fail("etcd's write-ahead log is damaged");
-      if (type == kEntryType) last_index = message_in(record.data).numbers[2];
+      if (type == kEntryType) {
+        const Message entry = message_in(record.data);
+        end = {entry.numbers[1], entry.numbers[2]};
+      }
       if (type == kStateType) state = message_in(record.data).numbers;
     }
     return file.size() - rest.size();
@@ -86,7 +101,7 @@ struct Wal {
 
   std::string record_of_commit() const {
     const std::string data = field_of(8, state[0]) + field_of(16, state[1]) +
-                             field_of(24, std::max(state[2], last_index));
+                             field_of(24, std::max(state[2], end.second));
     const std::string record = field_of(8, kStateType) +
                                field_of(16, crc_after(crc.value_or(0), data)) +
                                field_of(26, data.size()) + data;
@@ -99,18 +114,11 @@ struct Wal {
 
 }  // namespace
 
+LogEnd end_of_wal(const Site& site) { return Wal(site).end; }
+
 void commit_whole_wal(const Site& site) {
-  std::set<Path> files;
-  for (const auto& file : std::filesystem::directory_iterator(etcd_folder(site) / "member" / "wal"))
-    if (file.path().extension() == ".wal") files.insert(file);
-  Wal wal;
-  std::string last;
-  for (const Path& file : files) {
-    last = read_file(file);
-    last.resize(wal.read(last));
-  }
-  if (wal.last_index > wal.state[2])
-    write_file_durably(*files.rbegin(), bytes_of(last + wal.record_of_commit()), 0600);
+  if (const Wal wal(site); wal.end.second > wal.state[2])
+    write_file_durably(wal.last_file, bytes_of(wal.last_records + wal.record_of_commit()), 0600);
 }
 
 }  // namespace millrace::coordinator

@@ -8,6 +8,7 @@
 #include "base/machine.hpp"
 #include "cluster/coordinator/store/entries.hpp"
 #include "cluster/coordinator/store/etcd_wal.hpp"
+#include "cluster/coordinator/store/moves.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -23,15 +24,16 @@ constexpr double kHeldBackSeconds = 1;
 // With no quorum, before etcd is started again with a longer or a shorter limit for its elections.
 constexpr double kSlowingSeconds = 20;
 constexpr double kQuickeningSeconds = 2;
+// With no quorum, before the members' addresses are suspected.
+constexpr double kStrandingSeconds = 5;
 
 // Until then, newer records that are yet to be put back may name files that these do not.
 bool is_vouched_for(const Greeting& own) { return !own.unvouched && !own.disk.doubted; }
 
 // One that was down at the verdict merely lags, unless it is to go on by itself. A copy that
 // another disk shows to be outdated is doubted, just as if the workers had shown that.
-Disks disks_after_verdicts(const Site& site, const Peers& peers) {
-  std::map<std::string, Greeting> greetings = peers.answering();
-  greetings[site.own.name] = peers.own();
+Disks disks_after_verdicts(const Peers& peers) {
+  const Greetings greetings = peers.answering_and_own();
   Disks stored;
   for (const auto& [name, greeting] : greetings) stored[name] = greeting.disk;
   Disks disks = stored;
@@ -156,7 +158,7 @@ Seconds EtcdMember::supervise() {
   if (const auto status = process_ ? process_->exit_status() : std::nullopt)
     return note_exit(*status);
   if (peers_.count(&Greeting::prevails) > 0 &&
-      disks_after_verdicts(site_, peers_).at(site_.own.name).doubted)
+      disks_after_verdicts(peers_).at(site_.own.name).doubted)
     give_way();
   if (peers_.own().ready && std::filesystem::exists(survivor_file(site_))) {
     peers_.become_unvouched();
@@ -181,6 +183,7 @@ Seconds EtcdMember::supervise() {
     rejoins_ = true;
   }
   if (process_ && !site_.alone()) fit_elections_to_disks();
+  if (process_ && !site_.alone()) check_addresses();
   const double now = monotonic_seconds();
   if (!process_) {
     started_ = now;
@@ -224,6 +227,49 @@ void EtcdMember::fit_elections_to_disks() {
   spdlog::warn("etcd starts again, and allows an election {:.0f} s, as the disks need", slowness);
   slowness_ = slowness;
   process_.reset();
+}
+
+void EtcdMember::check_addresses() {
+  const double now = monotonic_seconds(), patience = kStrandingSeconds * peers_.slowness();
+  if (peers_.own().has_quorum()) in_quorum_at_ = now;
+  if (now - stuck_since_ < patience) cease_to_be_stranded();
+  if (now - std::max(in_quorum_at_, started_) < patience) return;
+  if (membership_.is_dropped()) return process_.reset();
+  if (now - stuck_since_ < patience) return;
+  voters_.clear();
+  for (const EtcdMemberInfo& member : members_known_to(site_.own.etcd_peer, site_.cluster)) {
+    if (member.learner) continue;
+    voters_.push_back(member.name);
+    if (member.name == site_.own.name)
+      peers_.set(&Greeting::has_moved, member.peer_url != url_of(site_.own.etcd_peer));
+  }
+  if (is_stranded()) process_.reset();
+}
+
+bool EtcdMember::is_stranded() const {
+  return peers_.own().has_moved.has_value() && voters_.size() > 1 &&
+         are_stranded(peers_.answering_and_own(), site_.majority());
+}
+
+void EtcdMember::cease_to_be_stranded() {
+  peers_.set(&Greeting::log_end, std::nullopt);
+  peers_.set(&Greeting::has_moved, std::nullopt);
+}
+
+void EtcdMember::elect_heir() {
+  set_obstacle(
+      "there is no quorum yet: the coordinators have moved, and those with the latest records "
+      "begin one at the new addresses. If this lasts, start them all");
+  if (!peers_.own().log_end) peers_.set(&Greeting::log_end, end_of_wal(site_));
+  const Greetings all = peers_.answering_and_own();
+  if (const auto heir = choose_heir(all, site_.majority()); heir && heir != site_.own.name) {
+    std::filesystem::remove(survivor_file(site_));
+    peers_.name_heir(*heir);
+    cease_to_be_stranded();
+  } else if (heir && has_inherited(site_.own.name, all, voters_) && has_room_to_go_on_alone()) {
+    cease_to_be_stranded();
+    go_on_alone();
+  }
 }
 
 // If etcd stops for another reason than its data, this is of no use, and loses nothing.
@@ -283,6 +329,7 @@ void EtcdMember::finish_refilling() {
 void EtcdMember::start() {
   if (site_.alone()) return start_alone();
   const auto resume_or_found = [&] {
+    peers_.set(&Greeting::log_end, std::nullopt);
     peers_.start_beside_others();
     process_.emplace(site_, site_.settings.coordinators, EtcdStart::resume_or_found, slowness_);
     voting_ = false;
@@ -302,7 +349,7 @@ void EtcdMember::start() {
   const auto others = peers_.answering();
   if (std::ssize(others) + 1 < site_.majority()) return set_obstacle(std::string(kNoQuorum));
 
-  if (awaits_newer_disks()) return;
+  if (awaits_newer_disks()) return cease_to_be_stranded();
 
   if (has_data && !has_been_in_a_quorum_ && !peers_.has_witnesses())
     return set_obstacle(
@@ -316,10 +363,13 @@ void EtcdMember::start() {
 
   const DiskRecord disk = peers_.own().disk;
 
-  if (has_data && !disk.joining && disk.age >= peers_.age_witnessed()) {
-    // etcd stops by itself if its data is damaged, or if it has been removed from the cluster.
-    return membership_.has_helper() && early_exits_ >= kExitsBeforeJoining ? join()
-                                                                           : resume_or_found();
+  const bool is_given_up = disk.joining || (!disk.heir.empty() && !peers_.own().sole_survivor);
+  if (has_data && !is_given_up && disk.age >= peers_.age_witnessed()) {
+    // etcd stops by itself if its data is damaged.
+    if (membership_.has_helper() &&
+        (early_exits_ >= kExitsBeforeJoining || membership_.is_dropped()))
+      return join();
+    return is_stranded() ? elect_heir() : resume_or_found();
   }
 
   if (!has_data && join_survivor()) return;
@@ -343,7 +393,7 @@ bool EtcdMember::is_replaced() {
 
 // The two must never meet in etcd, where the log that has had more elections overwrites the other.
 bool EtcdMember::awaits_newer_disks() {
-  const Disks disks = disks_after_verdicts(site_, peers_);
+  const Disks disks = disks_after_verdicts(peers_);
   const DiskRecord& own = disks.at(site_.own.name);
   if (peers_.own().disk.doubted && !own.doubted) peers_.lift_doubt();
   const std::vector<std::string> newer = newer_disks(disks, site_.majority());
@@ -378,6 +428,7 @@ bool EtcdMember::awaits_newer_disks() {
 
 void EtcdMember::give_way() {
   set_obstacle("this coordinator's records give way to newer ones");
+  cease_to_be_stranded();
   process_.reset();
   const std::lock_guard lock(reconciling_);
   set_aside(site_);
@@ -390,6 +441,7 @@ void EtcdMember::give_way() {
 // As a new member, and at first as a learner, which has no vote. The old data is set aside only
 // after the others have shown that they have a quorum without it.
 void EtcdMember::join() {
+  cease_to_be_stranded();
   set_obstacle(
       "this coordinator's disk is empty or out of date; it is catching up, for which the others "
       "need a quorum");
@@ -451,16 +503,28 @@ void EtcdMember::drop_others_if_none_can_vote() {
   if (has_dropped_others_ || monotonic_seconds() - started_ < kSettlingSeconds ||
       voters_for(site_, site_.own, members_known_to(site_.own.etcd_peer, site_.cluster), others))
     return;
-  if (const auto lack = lack_of_room_for_copy(site_))
-    return set_obstacle(
-        "the sole survivor waits for room to copy its records before it goes on alone: " + *lack);
+  if (!has_room_to_go_on_alone()) return;
   set_obstacle("the lost coordinators have moved, so the sole survivor begins a quorum by itself");
-  process_.reset();
-  set_copy_aside(site_);  // the only records that are left are about to be rewritten
-  commit_whole_wal(site_);
   peers_.set_doubted();
+  go_on_alone();
+}
+
+bool EtcdMember::has_room_to_go_on_alone() {
+  const auto lack = lack_of_room_for_copy(site_);
+  if (lack)
+    set_obstacle(fmt::format("{} waits for room to copy its records before it goes on alone: {}",
+                             peers_.own().sole_survivor ? "the sole survivor" : site_.own.name,
+                             *lack));
+  return !lack;
+}
+
+void EtcdMember::go_on_alone() {
+  process_.reset();
+  set_copy_aside(site_);  // the only records that count are about to be rewritten
+  commit_whole_wal(site_);
   started_ = monotonic_seconds();
   process_.emplace(site_, site_.settings.coordinators, EtcdStart::without_others);
+  voting_ = false;
   has_dropped_others_ = true;
 }
 

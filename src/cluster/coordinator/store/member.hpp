@@ -37,11 +37,18 @@ class EtcdMember {
   bool awaits_newer_disks();
   void give_way();
   void fit_elections_to_disks();
+  // Stops etcd if it can find no quorum at the addresses that it knows. See moves.hpp.
+  void check_addresses();
+  bool is_stranded() const;
+  void cease_to_be_stranded();
+  void elect_heir();
   void join();
   // Returns false unless a sole survivor needs this one's vote.
   bool join_survivor();
   void start_beside(const std::vector<EtcdMemberInfo>& listed);
   void drop_others_if_none_can_vote();
+  bool has_room_to_go_on_alone();
+  void go_on_alone();
   void catch_up();
   void set_obstacle(std::string text);
 
@@ -56,6 +63,8 @@ class EtcdMember {
   double aged_ = 0;
   double slowness_ = 1;     // for which etcd is started
   double stuck_since_ = 0;  // with no quorum, though enough coordinators answer
+  double in_quorum_at_ = 0;
+  std::vector<std::string> voters_;  // as its etcd listed them when it was last stuck
   bool voting_ = false;
   bool held_back_ = false;
   bool is_replaced_ = false;

@@ -104,6 +104,21 @@ EtcdClient& Membership::helper() {
   fail<Unavailable>("the other coordinators have no quorum");
 }
 
+// etcd finds that out by itself only if it knows where the others are.
+bool Membership::is_dropped() try {
+  EtcdClient& etcd = helper();
+  const auto is_listed = [&] {
+    return std::ranges::any_of(etcd.members(), [&](const EtcdMemberInfo& member) {
+      return member.name == site_.own.name || member.peer_url == url_of(site_.own.etcd_peer);
+    });
+  };
+  if (is_listed()) return false;
+  etcd.require_quorum();  // brings that member's list up to date
+  return !is_listed();
+} catch (const Unavailable&) {
+  return false;
+}
+
 // A disk that was taken for lost may yet come back, with a log that contradicts the survivor's.
 void Membership::remove_absent_members() {
   std::set<std::string> present{url_of(site_.own.etcd_peer)};

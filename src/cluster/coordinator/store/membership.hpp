@@ -23,6 +23,8 @@ class Membership {
   // The etcd member of another coordinator that has a quorum.
   EtcdClient& helper();
   bool has_helper() const;
+  // Whether a helper shows that this coordinator is no member of its quorum.
+  bool is_dropped();
   // Why the installed etcd must not run beside the others'.
   std::optional<std::string> reason_to_hold_back();
 

@@ -28,7 +28,7 @@ MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, w
               build, store_format, unvouched, is_copy, loading, refuted, prevails, sequence,
               has_damaged_head, has_sound_entries, lack_of_room, backlog, listening, process,
               reached, plea, free_disk_bytes, descriptor_limit, key_stage, key_cluster,
-              key_leaves_out, has_wrong_key, write_failure)
+              key_leaves_out, has_wrong_key, write_failure, has_moved, log_end)
 
 bool Greeting::is_much_faster_than(const Greeting& other) const {
   return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&
@@ -81,7 +81,7 @@ Peers::Peers(const Site& site)
   own_.is_copy = is_a_copy(site, own_.disk);
   // Before anybody can ask. If the disk is full, the next write that succeeds stores it.
   if (!site.alone() && own_.disk.age > 0) {
-    begin_spell(own_.disk);
+    own_.is_copy ? begin_first_spell(own_.disk) : begin_spell(own_.disk);
     try_disk();
   }
 
@@ -135,10 +135,8 @@ void Peers::become_unvouched() {
 }
 
 std::optional<std::pair<std::string, Index>> Peers::room_of_majority() const {
-  auto greetings = answering();
-  greetings[site_.own.name] = own();
   std::vector<std::pair<std::string, Index>> disks;
-  for (const auto& [name, greeting] : greetings)
+  for (const auto& [name, greeting] : answering_and_own())
     if (greeting.free_disk_bytes) disks.emplace_back(name, *greeting.free_disk_bytes);
   const Index dispensable = std::ssize(site_.settings.coordinators) - site_.majority();
   if (std::ssize(disks) <= dispensable) return std::nullopt;
@@ -158,9 +156,15 @@ Index Peers::count(const std::function<bool(const Greeting&)>& passes) const {
                                [&](const auto& other) { return passes(other.second); });
 }
 
-std::map<std::string, Greeting> Peers::answering() const {
+Greetings Peers::answering_and_own() const {
+  Greetings all = answering();
+  all[site_.own.name] = own();
+  return all;
+}
+
+Greetings Peers::answering() const {
   const std::lock_guard lock(mutex_);
-  std::map<std::string, Greeting> found;
+  Greetings found;
   for (const auto& [name, answer] : heard_)
     if (answer.greeting) found.emplace(name, *answer.greeting);
   return found;
@@ -262,6 +266,7 @@ void Peers::grow_older() {
 void Peers::begin_joining() {
   DiskRecord record = own().disk;
   record.joining = true;
+  record.heir.clear();
   begin_first_spell(record);
   record.doubted = count([](const Greeting& other) {
                      return other.ready && (other.disk.doubted || other.sole_survivor);
@@ -282,11 +287,18 @@ void Peers::set_doubted() {
   store(std::move(record));
 }
 
+void Peers::name_heir(const std::string& heir) {
+  DiskRecord record = own().disk;
+  record.heir = heir;
+  store(std::move(record));
+}
+
 void Peers::start_beside_others() {
   Disks others;
   for (const auto& [name, other] : answering()) others[name] = other.disk;
   DiskRecord record = own().disk;
   note_start_beside(record, others);
+  record.heir.clear();  // of a sole survivor, whose heir is lost
   if (record != own().disk) store(std::move(record));
 }
 

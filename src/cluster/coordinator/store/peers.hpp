@@ -14,6 +14,7 @@
 #include "cluster/coordinator/background.hpp"
 #include "cluster/coordinator/http/https_client.hpp"
 #include "cluster/coordinator/store/doubts.hpp"
+#include "cluster/coordinator/store/etcd_wal.hpp"
 #include "cluster/coordinator/store/witnesses.hpp"
 
 namespace millrace::coordinator {
@@ -54,6 +55,10 @@ struct Greeting {
   std::set<std::string> key_leaves_out;
   bool has_wrong_key = false;  // so it would shut workers out, or let others in, if it led
   double backlog = 0;          // seconds for which a heartbeat waits to be read
+  // As in moves.hpp. Once it is stuck without a quorum: whether its etcd lists it at another
+  // address.
+  std::optional<bool> has_moved;
+  std::optional<LogEnd> log_end;  // once it has stopped its etcd for that
 
   bool has_slow_disk() const { return write_seconds >= 0.3; }
   bool is_much_faster_than(const Greeting& other) const;
@@ -65,6 +70,8 @@ struct Greeting {
 };
 
 MILLRACE_HAS_JSON(Greeting);
+
+using Greetings = std::map<std::string, Greeting>;  // by the coordinators' names
 
 inline constexpr std::string_view kPeerPrefix = "/peer/";
 
@@ -95,8 +102,9 @@ class Peers {
   // Those of the others that were unvouched when they last answered.
   std::vector<Index> pleas() const;
   // Of the others that answered when last asked.
-  std::map<std::string, Greeting> answering() const;
-  // How many of those pass the test.
+  Greetings answering() const;
+  Greetings answering_and_own() const;
+  // How many of the former pass the test.
   Index count(const std::function<bool(const Greeting&)>& passes) const;
   // For each of the others that did not, why.
   std::map<std::string, std::string> silent() const;
@@ -122,6 +130,7 @@ class Peers {
   // Both this and take_lost_place make the disk a copy if it takes the doubted records of one.
   void begin_joining();
   void set_doubted();
+  void name_heir(const std::string& heir);
   // Just before its etcd starts with the records that it has.
   void start_beside_others();
   // For a disk that has_missed_verdict.
