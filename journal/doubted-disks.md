@@ -40,8 +40,8 @@ the others had names.
 
 One more write of `disk.json` at each start, and up to 1.7 kB more in it and in each greeting. A disk that is down for more
 than 100 starts of the others needs both of them, as before. A `disk.json` of 0.3.0 is converted as it is read; a live
-coordinator of 0.3.0 that missed the verdict needs both others too. As before, a backup of two disks that was made during
-the doubt, and then vouched for, is not told from the disks themselves.
+coordinator of 0.3.0 that missed the verdict needs both others too. Backups that were made during the doubt
+[were told from their disks later](bugs/backups-made-during-a-doubt-pass-for-their-disks.md).
 
 `Doubts` in `tests/unit/coordinator/doubts_test.cpp` has the cases on both sides.
 `test_one_that_was_down_as_the_loss_was_accepted_makes_a_quorum[just started]` fails on 0.3.0.

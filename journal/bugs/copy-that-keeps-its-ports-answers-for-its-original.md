@@ -10,9 +10,11 @@ on the stopped original deleted the job of the running copy.
 **Fix.** A command on a local cluster's folder sends the device and inode of its `nodes` folder. A coordinator of a local cluster
 whose own differ answers 421, which the command takes as no answer, and says why. A folder that is renamed keeps both.
 
-**What remains.** A user's folder names only the ports, so it leads to whichever copy of three coordinators is up, as it must after
-a move or a restore. By reading, so do workers that are left running when all three are down.
+That left a user's folder, which names only the ports, and so led to whichever copy of three coordinators was up. Now that
+[they can all move at once](three-coordinators-moved-at-once-get-no-quorum.md), a copy of three takes new ports, as a lone one's does.
+New keys for the copy would have meant new names for every disk. On real machines, a copy at the original's addresses is its restore.
 
-**Test.** `test_nor_does_one_that_keeps_its_ports` in `tests/system/test_local_cluster.py`.
+**Test.** `test_nor_does_one_that_keeps_its_ports` and `test_nor_does_a_copy_of_three_coordinators_to_a_user`.
 
-**Cost.** A whole copy of a local cluster's folder no longer serves as a user's folder, unless `nodes` is left out.
+**Cost.** A whole copy of a local cluster's folder no longer serves as a user's folder, unless `nodes` is left out. A local cluster that
+has been moved has new ports, and its first start takes about 10 s more.

@@ -10,5 +10,9 @@
 
 **Test.** `test_newer_folders_prevail_over_backups_that_no_worker_has_seen`.
 
-**Cost and limit.** One more member in `disk.json`, which a folder last written by 0.4.0 lacks, so such a folder behaves as before.
+A folder that 0.4.0 wrote last lacks those, and at first behaved as before. It now takes the ages that it has witnessed for them, and
+a copy answers with the age at which 0.4.0 left it. Guessing the vouched ages from the witnessed ones would have condemned sound
+folders that had run for a while without workers.
+
+**Cost and limit.** Two more members in `disk.json`. Backups that 0.4.0 itself has run without workers still pass for the newer.
 Coordinators that start beside an outdated copy wait until it has set its records aside, or is stopped.

@@ -31,8 +31,8 @@
 | A worker whose note is missing or damaged, on the disk that the records name, counts as a witness | Reproduced, and [fixed](../bugs/worker-without-its-note-vouches.md) |
 | If a lone coordinator's only live worker returns empty, it waits for one that it has as dead | [Fixed](../bugs/emptied-worker-is-awaited-for-ever.md) |
 | A doubted disk waits for an undoubted one that keeps running | [Fixed](../bugs/coordinator-that-missed-the-verdict-makes-no-quorum.md) where it only missed the verdict. Otherwise the running one must be started again, as the message says |
-| `sole-survivor`, made on a running survivor within 3 s of losing both others, left no quorum for 90 s | Seen once, and not settled. `supervise` probably takes the file while the old quorum still seems ready |
-| Three coordinators that all move at once, with their folders, get no quorum and no useful message | Seen once, and not changed. The manual moves one at a time, but a restore onto new machines needs this |
+| `sole-survivor`, made on a running survivor within 3 s of losing both others, left no quorum for 90 s | [Fixed](../bugs/sole-survivor-made-at-once-is-deleted-unused.md) |
+| Three coordinators that all move at once, with their folders, get no quorum and no useful message | [Fixed](../bugs/three-coordinators-moved-at-once-get-no-quorum.md) |
 | Just after `accept-loss`, `protection` counted workers that were long gone, and `export` exited 1 | Seen again, with workers that had restarted on other ports. [`export` now waits](../bugs/export-fails-just-after-accept-loss.md) for them. `protection` still counts a worker until it is overdue, as under any new leader |
 | `deleters` outlasts a repair, and could add up across restores | Reproduced, and [fixed](../bugs/deleters-add-up-across-restores.md) |
 | A replaced coordinator and its successor may both stay out if one peer still resolves the name to the old machine | By reading only |
@@ -40,11 +40,5 @@
 
 ## Designs that are not built yet
 
-- **All coordinators moved at once.** No member can call another, so none can store its new address. Each could put the term and
-  index of its log's last entry in its greeting. If all answer and none is at its stored address, the greatest has every commit. It
-  goes on as a sole survivor whose others have moved, and they give way. Ages cannot choose it, for they say nothing of the last
-  commit. `test_three_that_have_moved_at_once_make_a_quorum` is expected to fail.
-- **A copy that answers for its original.** A user's folder must follow a move or a restore, which look like a copy. So a copy of a
-  local cluster would need new keys whenever the original's folder still exists.
 - **A leader cut off from under half the workers.** A follower would have to learn that it reaches more workers than the leader
   does, so the workers that are content would have to call it too.

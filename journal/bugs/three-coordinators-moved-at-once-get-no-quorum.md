@@ -1,0 +1,28 @@
+# Coordinators that all moved at once got no quorum
+
+**Found by.** A model that tested the operator's tools.
+
+**How it showed.** Each `cluster replace` exited 0, and all three then said for ever that a majority must reach each other. So did two
+that had moved while the third was down.
+
+**Cause.** etcd stores its members' addresses, and changes one only through a quorum. Two members that have both moved cannot call each other.
+
+**Fix.** `store/moves.hpp`. Once a majority has been stuck for 5 s, with too few of them at their stored addresses, they stop etcd and hold
+Raft's election through their greetings: by the term and index of each log's last entry, with durable votes. The winner restarts etcd as
+its only member, and the others join it afresh. One that comes late finds that it is no longer listed, and joins too.
+
+| Option | Why not |
+| --- | --- |
+| Let the newest go on as a sole survivor | That doubts its records. A third that came late, and lacked the last seconds, would then have prevailed over it |
+| Choose by the disks' ages | They say nothing of the last commit |
+| Have the losers empty their folders first | They would forget that they were copies, and the cluster would wait for fewer workers |
+| A proxy that maps old addresses to new | Go passes no loopback address to a proxy, and a local cluster needs this too |
+| Rewrite the addresses in etcd's files | They are in its log, its snapshots and its database, which cannot be changed at once |
+
+Only the chosen one was built. Votes count only from members that the winner's etcd lists, or members that an earlier move had
+dropped could make a second quorum.
+
+**Test.** `test_those_that_have_moved_at_once_make_a_quorum_with_every_commit`, `Moves.*`, and `test_seeded_recoveries.py`.
+
+**Cost.** Such a start takes about 10 s more, and each coordinator sets a copy of its database aside. Until the first has joined, the winner
+is the only member. If its disk is lost just then, it takes `sole-survivor` on another.
