@@ -85,7 +85,7 @@ def test_a_doubted_disk_does_not_overwrite_backups_from_its_doubt_that_have_gone
 
         def wait_for_the_doubt():
             nodes.wait_for_refusal("older than those seen")
-            wait_until(lambda: [body["ready"] for _, body in nodes.answers("/v1/health")] == [1] * 3)
+            wait_until(lambda: sum(body["ready"] for _, body in nodes.answers("/v1/health")) == 3)
 
         wait_until_all_pass(nodes, "vouched_age", 0)
         nodes.kill(third)
