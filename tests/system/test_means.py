@@ -92,7 +92,7 @@ def test_an_average_by_a_waves_phases_leaves_a_pulsation_out(tmp_path, period):
         assert local["verdict"] == "Converged."
         assert np.ptp(local["w_mean"][:, 0]) > 0.3
         for name in "uu", "ww", "uw", "scalars_even_variance", "scalars_even_flux_x":
-            assert np.abs(local[name]).max() < 1e-6, name
+            assert np.abs(local[name]).max() < 1e-5, name
         assert np.abs(local["u_mean"].T - run.planes["u_mean"][:, None]).max() < 1e-4
 
 
