@@ -78,6 +78,16 @@ class Lending : public testing::TestWithParam<bool> {
 
 INSTANTIATE_TEST_SUITE_P(Both, Lending, testing::Bool());
 
+TEST_P(Lending, AHeadBorrowsOnceTheLeadersDatesShowTenMinutes) {
+  start_large_job();
+  world_.submit(small_case(1, kSteps, 200), "other");
+  world_.run_for(10);
+  EXPECT_EQ(borrowers(), 0);
+  world_.leader().set_unix_offset(world_.clock_offset += 600);  // as after a suspension
+  world_.run_for(10);
+  EXPECT_EQ(borrowers(), 1);
+}
+
 TEST_P(Lending, ACrashEveryTenSecondsBesideTwoHundredJobsCostsOneAttemptEach) {
   lend_to(200);
   std::deque<Machine*> down;

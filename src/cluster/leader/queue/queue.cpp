@@ -26,6 +26,14 @@ double seconds_since_asking(const Round& round, const Job& job) {
   return round.cluster.steady_date() - job.next.asked();
 }
 
+// Also by the dates that users see, which alone go on while the leader's machine is suspended. A
+// clock that is put forward then only has spares lent early, and changes no job's place.
+bool has_waited_to_borrow(const Round& round, const Job& job) {
+  return seconds_since_asking(round, job) > kRespectSparesSeconds ||
+         (!job.progress().ticket.asked &&
+          round.cluster.date - job.spec().submitted > kRespectSparesSeconds);
+}
+
 // Lower goes first: rebuilds and jobs that lost their machines, those that were overtaken, then
 // fair share.
 std::tuple<bool, double, double> priority(Round& round, const Job& job) {
@@ -80,8 +88,7 @@ bool stands_as_displaced(const Cluster& cluster, const Job& job) {
 
 Workers idle_for(const Round& round, const Job& job, bool is_head) {
   if (stands_as_displaced(round.cluster, job)) return round.all_idle();
-  const bool borrows = is_head && seconds_since_asking(round, job) > kRespectSparesSeconds;
-  return borrows ? round.all_but_reserves() : round.free;
+  return is_head && has_waited_to_borrow(round, job) ? round.all_but_reserves() : round.free;
 }
 
 // With `workers`, once the jobs that owe it theirs have made way.
