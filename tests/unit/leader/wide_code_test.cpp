@@ -1,6 +1,7 @@
 // A large cluster's saves have the wide code, keep it, and hold nothing up for it.
 #include <gmock/gmock.h>
 
+#include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/state/records.hpp"
 #include "cluster/leader/state/shard_table.hpp"
 #include "leader/protection_audit.hpp"
@@ -216,6 +217,22 @@ TEST(WideCode, ASaveIsCodedAnewWhenTooFewAreLeftForItsOwnCode) {
     for (Index n = 24 - dead; n < 24; ++n) run.world.ask("remove", run.world.machine(n).info.name);
     EXPECT_EQ(run.world.leader().workers().size(), 24 - dead);
   }
+}
+
+TEST(WideCode, AWorkerIsRemovedOnlyOnceTwoRacksAreSurvivedAgain) {
+  WideJob run(30, 1, 10, 5);
+  ASSERT_EQ(run.protection()["racks"], 2);
+  const NodeName dead = run.manifest().shards[0].placement.holders[7];
+  // For a minute, the owner can reach only those others that would crowd a rack.
+  Machine& owner = run.world.machines.all.at(run.manifest().shards[0].placement.owner);
+  const std::string rack = run.world.machines.all.at(dead).info.rack;
+  for (auto& [name, machine] : run.world.machines.all)
+    if (machine.info.rack == rack && !leader::has_copy(run.manifest(), name))
+      Machines::cut(machine, owner, run.world.now + 60);
+  run.world.crash(run.world.machines.all.at(dead));
+  for (const double limit = run.world.now + 900; run.world.ask("remove", dead).status != 200;)
+    ASSERT_LT(run.world.now, limit);
+  EXPECT_EQ(run.protection()["racks"], 2);
 }
 
 TEST(ShardTable, HasTheBytesThatWereFirstStored) {

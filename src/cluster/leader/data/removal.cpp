@@ -29,8 +29,8 @@ bool is_way_to_lost_data(const Cluster& cluster, const Dataset& dataset) {
   return false;
 }
 
-// Whoever removes a worker accepts what the others can give, but never a loss. A second rack can
-// hang on one full disk, so that is not waited for.
+// Whoever removes a worker accepts what the others can give, but never a loss. Further racks are
+// awaited only if the dataset has had them, and the disks that have room could give them.
 bool awaits_rebuilding(const Cluster& cluster, const Dataset& dataset, const Worker& worker) {
   if (!needs_worker(cluster, dataset, worker)) return false;
   if (!dataset.protection) return true;
@@ -38,7 +38,12 @@ bool awaits_rebuilding(const Cluster& cluster, const Dataset& dataset, const Wor
       (is_unreadable(dataset) && has_fallback(cluster, dataset.id())))
     return false;
   const std::vector<StorageNode> rest = staying_nodes(cluster);
-  const Protection best = up_to_one_rack(best_protection(rest, size_of(cluster)));
+  Protection best = best_protection(rest, size_of(cluster));
+  if (best.racks > 1)
+    best.racks =
+        std::clamp<Index>(std::min(best_protection(cluster.storage, size_of(cluster)).racks,
+                                   protection_on(dataset.next, listed_nodes(cluster)).racks),
+                          1, best.racks);
   return !Needs(cluster, best, up_nodes(cluster)).gives(&dataset, best);
 }
 
@@ -48,6 +53,9 @@ std::optional<std::string> reason_to_keep(const Cluster& cluster, const Worker& 
   if (!worker.record.down) return "it is not down; drain it, then stop it";
   if (worker.claim || !worker.repairs.empty() || is_in_takeover(cluster, worker))
     return "its work is still being handed over";
+  if (const std::optional<DatasetId> id = needed_without_manifest(cluster, worker))
+    return fmt::format(
+        "it has data of job {0} whose manifest is missing; see `millrace status {0}`", id->job);
   for (const auto& [id, dataset] : cluster.datasets)
     if (awaits_rebuilding(cluster, dataset, worker))
       return fmt::format("data of {} {} that it held has not been rebuilt elsewhere",
