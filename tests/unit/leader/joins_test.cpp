@@ -1,5 +1,4 @@
 // A job's records are joined into few datasets, and no step's are ever less safe for it.
-#include <gtest/gtest-spi.h>
 
 #include "leader/failing_repairs.hpp"
 #include "leader/output_oracle.hpp"
@@ -142,13 +141,27 @@ TEST_F(Joins, KeepUpWithAChurnOfEphemeralWorkers) {
   EXPECT_LT(kept().size(), 25);
 }
 
-// Expected to fail. Records after a fallback stay apart, since a join could not be computed again.
-TEST_F(WeakSaves, KnownIssueRecordsAreJoinedWhileAFallbackIsKept) {
+TEST_F(WeakSaves, RecordsAreJoinedWhileAFallbackIsKeptButNotAcrossItOrASnapshot) {
   start(with_output(kEndless));
   stop_others(3);
   world_.run_for(150);
-  const std::size_t datasets = world_.store.kept.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(datasets, 25), "datasets");
+  EXPECT_LT(world_.store.kept.size(), 25);
+  std::set<Step> ends;
+  for (const DatasetId id : Json(exported().at("records"))) ends.insert(id.step);
+  EXPECT_TRUE(ends.contains(progress_of(world_.store, job_)->fallbacks.at(0).row.step));
+  EXPECT_TRUE(ends.contains(Step(70)));
+}
+
+TEST_P(WeakSavesEitherWay, RecordsThatWereJoinedAfterTheFallbackAreComputedAgain) {
+  finish_alone(with_output(400));
+  ASSERT_LT(world_.store.kept.size(), 20);
+  const auto made = results();
+  swap_own_disk_for_others();
+  await_rebuild();
+  world_.run_for(40);
+  if (GetParam()) world_.replace_leader(1);
+  expect_whole();
+  EXPECT_EQ(results(), made);
 }
 
 class JoinsUnderFaults : public Joins {

@@ -192,6 +192,7 @@ TEST_F(WeakSaves, AJobThatBlewUpGetsItsResultsBackAndStaysFailed) {
   const auto made = results();
   swap_own_disk_for_others();
   world_.run_until([&] { return rebuild_attempts() > 0 && protection() == 3; }, 200);
+  world_.run_until([&] { return !has_rebuild(); }, 5);
   EXPECT_EQ(results(), made);
   for (const char* key : {"state", "step", "saved_step", "snapshots", "attempt"})
     EXPECT_EQ(status()[key], before[key]) << key;
@@ -199,8 +200,10 @@ TEST_F(WeakSaves, AJobThatBlewUpGetsItsResultsBackAndStaysFailed) {
 
 TEST_P(WeakSavesEitherWay, ARebuildEndsWhenWhatItMakesIsGivenUp) {
   begin_rebuild_for_records();
+  const std::string advice = warnings();
+  const Index step = std::stoll(advice.substr(advice.find(' ', advice.find("records_to"))));
   const Reply reply =
-      GetParam() ? world_.ask("delete", job_) : world_.ask("forget", job_, {{"records_to", 300}});
+      GetParam() ? world_.ask("delete", job_) : world_.ask("forget", job_, {{"records_to", step}});
   ASSERT_EQ(reply.status, 200);
   world_.run_until([&] { return !has_rebuild(); }, 10);
   world_.run_for(70);

@@ -71,11 +71,19 @@ class WeakSaves : public testing::Test {
     lose_own_disk();
     start_others();
   }
+  // Records of that step may have been joined with later ones.
   void lose_copies(DatasetKind kind, Step step) {
+    const auto has_step = [&](const DatasetId& id) {
+      const Manifest* const joined = term_that_joins(id) ? world_.store.manifest(id) : nullptr;
+      return id.step == step ||
+             (joined != nullptr && recorded_in(*joined).first < step && step < id.step);
+    };
+    std::size_t lost = 0;
     for (auto& [name, machine] : world_.machines.all)
-      std::erase_if(machine.disk, [&](const CopyId& copy) {
-        return copy.dataset.kind == kind && copy.dataset.step == step;
+      lost += std::erase_if(machine.disk, [&](const CopyId& copy) {
+        return copy.dataset.kind == kind && has_step(copy.dataset);
       });
+    EXPECT_GT(lost, 0);
   }
   void await_a_new_save(double limit) {
     const Index later = world_.seen[job_].step + 20;

@@ -49,13 +49,38 @@ Protection wanted_of_a_join(const Needs& needs, const Dataset& part) {
   return needs.wanted_for(&part, had);
 }
 
-// Records after a fallback, or after the kept copy, stay as their solvers wrote them, so that a
-// rebuild can make each alone. Once the target has fallen far behind, those that it has stay
-// instead, so that they can be fetched.
+// The steps that no join may span. Each save that is kept is weighed with the output up to it. And
+// a rebuild of joined records must need no earlier save, and no other build, than its parts would.
+std::set<Step> seams_of(const Cluster& cluster, const Job& job) {
+  std::set<Step> seams;
+  for (const Progress* progress : {&job.progress(), &job.durable->progress})
+    for (const SavePoint& point : progress->fallbacks) seams.insert(point.row.step);
+  if (seams.empty()) return seams;
+  const Step earliest = *seams.begin();
+  for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::save))
+    seams.insert(std::max(id.step, earliest));
+  for (const Recipe& recipe : job.next.attempt->recipes)
+    seams.insert(std::max(recipe.after, earliest));
+  for (const Break& gap : job.progress().breaks) seams.insert(std::max(gap.saved_step, earliest));
+  return seams;
+}
+
+// Records after a fallback must say where they begin, for a rebuild. And if it has been deleted
+// from some disks, that rested on where those records lie.
+bool is_tied_to_a_fallback(const Cluster& cluster, const Job& job, const Dataset& records) {
+  return std::ranges::any_of(job.durable->progress.fallbacks, [&](const SavePoint& point) {
+    const Dataset* const save = dataset_of(cluster, job, point);
+    return point.row.step < records.id().step &&
+           (!records.next.follows || (save != nullptr && save->next.copies.has_bad()));
+  });
+}
+
+// Records after the kept copy stay as their solvers wrote them. Once the target has fallen far
+// behind, those that it has stay instead, so that they can be fetched.
 Candidate candidate_of(const Cluster& cluster, const Job& job, const Dataset& dataset,
                        bool waits_for_target) {
   Candidate candidate{&dataset.next.manifest};
-  if (dataset.id().step > job.durable->progress.earliest() || is_unreadable(dataset) ||
+  if (is_tied_to_a_fallback(cluster, job, dataset) || is_unreadable(dataset) ||
       is_wider_than_a_join(cluster, dataset.next.manifest) ||
       waits_for_target != (generation_with(cluster, job, dataset.id()) != nullptr))
     return candidate;
@@ -106,13 +131,16 @@ Parts choose_parts(const Cluster& cluster, const Job& job) {
   if (std::ssize(all) < kFewestParts) return {};
   put_off_safer_ones(cluster, all);
   const Index most = most_shard_bytes(job);
+  const std::set<Step> seams = seams_of(cluster, job);
   Parts parts;
   for (auto first = all.begin(); first != all.end() && parts.empty(); ++first) {
     if (!first->contents) continue;
     Index bytes = 0, largest = 0, shard = 0, count = 0;
+    const auto seam = seams.lower_bound(first->manifest->id.step);
     for (auto last = first; last != all.end() && last - first < kMostParts; ++last) {
       shard += last->largest_shard;
       if (shard > most || last->contents != first->contents) break;
+      if (seam != seams.end() && last->manifest->id.step > *seam) break;
       parts.push_back(last->manifest);
       bytes += last->bytes;
       largest = std::max(largest, last->bytes);

@@ -9,6 +9,10 @@ bool Copies::has(std::set<Rank> Holder::*ranks, Rank rank, const NodeName& node)
   return holder != holders_.end() && (holder->second.*ranks).contains(rank);
 }
 
+bool Copies::has_bad() const {
+  return std::ranges::any_of(holders_, [](const auto& entry) { return !entry.second.bad.empty(); });
+}
+
 bool Copies::counts(Rank rank, const NodeName& node) const {
   const auto entry = holders_.find(node);
   if (entry == holders_.end()) return true;

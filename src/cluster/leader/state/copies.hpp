@@ -19,6 +19,7 @@ class Copies {
   bool is_unchecked(Rank rank, const NodeName& node) const {
     return has(&Holder::unchecked, rank, node);
   }
+  bool has_bad() const;
   bool has_unchecked() const { return unchecked_ > 0; }
   // Whether the copy that the durable manifest names is known to be sound.
   bool counts(Rank rank, const NodeName& node) const;
