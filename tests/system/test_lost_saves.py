@@ -140,11 +140,13 @@ def test_a_job_shrinks_and_then_grows_back(start_cluster, case):
     cluster.wait_for(job, lambda status: status["state"] == "running" and status["workers"] == 4)
 
 
-@pytest.mark.xfail(strict=True, reason="it stops the nodes at once")
 def test_cluster_down_saves_the_shown_steps(start_cluster, case):
     cluster = start_cluster(workers=1)
     job = cluster.submit(case(time={"steps": 10**7}, checkpoint={"every_steps": 10**6}))
-    cluster.wait_for(job, lambda status: status["step"] > 0)
+    shown = cluster.wait_for(job, lambda status: status["step"] > 0)["step"]
     [worker] = cluster.nodes(role="worker")
     cluster.down()
     assert copies(worker, job)
+    saved = cluster.up().status(job)["saved_step"]
+    assert saved >= shown
+    cluster.wait_for(job, lambda status: status["step"] > saved)

@@ -1,3 +1,6 @@
+#include <thread>
+
+#include "base/clock.hpp"
 #include "base/error.hpp"
 #include "base/json.hpp"
 #include "cli/client_command.hpp"
@@ -13,6 +16,8 @@ namespace {
 constexpr Index kUsualCoordinators = 3;
 constexpr Index kMostCoordinators = 7;
 constexpr Index kUsualPort = 7400;
+constexpr double kElectionSeconds = 5;
+constexpr double kLongestSavingSeconds = 80;  // as for a worker that is told to end
 
 struct ClusterOptions {
   Path folder;
@@ -59,8 +64,36 @@ void up(const ClusterOptions& options) {
              (options.folder / "token").string());
 }
 
+// Whether a worker and most of the coordinators are running.
+bool could_save(const LocalCluster& cluster) {
+  std::vector<NodeProcess> nodes = running_nodes(cluster.folder().path / kNodesFolder);
+  std::erase_if(nodes, std::mem_fn(&NodeProcess::killed));
+  const Index workers = std::ranges::count(nodes, "worker", &NodeProcess::role);
+  return workers > 0 &&
+         2 * (std::ssize(nodes) - workers) > std::ssize(cluster.folder().settings().coordinators);
+}
+
+// Nothing may keep a cluster from being stopped, and steps that stay unsaved are computed again.
+void let_jobs_save(const LocalCluster& cluster) {
+  try {
+    if (!could_save(cluster)) return;
+    Client client = Client(cluster.folder()).another(kElectionSeconds);
+    const double deadline = monotonic_seconds() + kLongestSavingSeconds;
+    Json jobs = client.post("/v1/wind-down");
+    while (!jobs.at("saving").empty() && monotonic_seconds() < deadline) {
+      std::this_thread::sleep_for(Seconds(0.05));
+      jobs = client.post("/v1/wind-down");
+    }
+    for (const std::string job : jobs.at("unsaved"))
+      remark(fmt::format("Job {} could not save its last steps, and will compute them again", job));
+  } catch (const std::exception& error) {
+    remark(fmt::format("Jobs could not be told to save first: {}", error.what()));
+  }
+}
+
 void down(const ClusterOptions& options) {
   const LocalCluster cluster(options.folder);
+  let_jobs_save(cluster);
   const Index stopped = cluster.stop();
   if (stopped == 0 && !cluster.shape())
     fail<BadInput>("there is no local cluster in {}", options.folder.string());

@@ -30,5 +30,32 @@ TEST(OrderlyStop, AJobSavesInTimeThoughNoSpareGetsReady) {
   run.world.run_until([&] { return run.world.seen[run.job].saved_step > 0; }, 60);
 }
 
+TEST(OrderlyStop, AClusterThatWindsDownSavesEveryShownStepAndStartsNothing) {
+  for (const bool is_stopped : {false, true}) {
+    Running run(1, small_case(4, kEndless, 1000));
+    World& world = run.world;
+    EXPECT_EQ(world.ask("wind-down", "", Json::object(), "ada").status, 403);
+    EXPECT_EQ(world.ask("wind-down", "").body["saving"], Json::array({run.job}));
+    const JobId late = world.submit(small_case(1, kEndless));
+    while (!world.ask("wind-down", "").body["saving"].empty()) ASSERT_LT(world.now, 30);
+    world.run_for(5);
+    const Index step = run.status()["step"];
+    EXPECT_EQ(run.status()["saved_step"], step);
+    EXPECT_EQ(world.status(late)["step"], 0);
+    EXPECT_FALSE(world.leader().next_announcement());
+    if (is_stopped) {
+      world.replace_leader(1);
+      for (auto& [name, machine] : world.machines.all) world.machines.stop(machine);
+      for (auto& [name, machine] : world.machines.all) {
+        world.machines.start(machine);
+        world.run_for(2);
+      }
+    }
+    world.run_until([&] { return world.seen[run.job].step > step; }, 20);
+    EXPECT_EQ(run.status()["lineage"], 1);
+    EXPECT_EQ(run.status()["attempt"], 2);
+  }
+}
+
 }  // namespace
 }  // namespace millrace::model

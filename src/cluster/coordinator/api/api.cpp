@@ -59,6 +59,7 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/nodes/*/drain", drain_node},
     {"POST", "/v1/nodes/*/remove", remove_node},
     {"POST", kAcceptLossPath, accept_loss},
+    {"POST", "/v1/wind-down", wind_down},
     {"POST", "/v1/rekey", rekey},
     {"GET", "/v1/usage", show_usage, Sharing::shared},
     {"POST", "/v1/users", add_user},

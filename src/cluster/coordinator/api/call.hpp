@@ -103,6 +103,7 @@ Json coordinators_of(const Call& call, Index workers);
 HttpResponse drain_node(const Call& call);
 HttpResponse remove_node(const Call& call);
 HttpResponse accept_loss(const Call& call);
+HttpResponse wind_down(const Call& call);
 HttpResponse rekey(const Call& call);
 HttpResponse show_usage(const Call& call);
 HttpResponse show_user(const Call& call);

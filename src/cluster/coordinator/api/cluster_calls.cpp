@@ -116,6 +116,10 @@ HttpResponse accept_loss(const Call& call) {
   return response_for(call.ask("accept-loss", "", body));
 }
 
+HttpResponse wind_down(const Call& call) {
+  return response_for(call.ask("wind-down", "", Json::object()));
+}
+
 HttpResponse rekey(const Call& call) {
   if (!call.administrator) throw HttpError(403, "only the administrator may replace node.key");
   if (const Json body = json_body(call.request); body.contains("generation"))

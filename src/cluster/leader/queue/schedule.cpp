@@ -10,6 +10,7 @@ namespace millrace::leader {
 
 void schedule(Cluster& cluster) {
   cluster.reschedule = false;
+  if (cluster.now < cluster.winds_down_until) return;
   for (auto& [id, job] : cluster.jobs) job.regrouping = 0;
   follow_predecessors(cluster);
   Round round(cluster);

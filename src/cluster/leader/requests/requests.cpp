@@ -2,10 +2,12 @@
 
 #include <cmath>
 
+#include "cluster/leader/crews/shown_steps.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/kept_copies.hpp"
 #include "cluster/leader/data/removal.hpp"
 #include "cluster/leader/jobs/announcements.hpp"
+#include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/machines/drain_causes.hpp"
 #include "cluster/leader/machines/strikes.hpp"
 #include "cluster/leader/requests/holds.hpp"
@@ -78,6 +80,22 @@ Answer remove(Cluster& cluster, const Request& request) {
   return answer({{"name", request.target}, {"state", "removed"}});
 }
 
+// For a cluster that is about to be stopped. Jobs keep their workers and their states. So they go
+// on by themselves under the next leader, or under this one if it is not asked again.
+Answer wind_down(Cluster& cluster, const Request& request) {
+  constexpr double kWindDownSeconds = 15;
+  require_administrator(request);
+  cluster.winds_down_until = cluster.now + kWindDownSeconds;
+  std::vector<JobId> saving, unsaved;
+  for (Job* const job : users_jobs(cluster)) {
+    if (job->run && job->life().is_active() && job->life().stop() == Stop::none)
+      stop_at_save(cluster, *job, Stop::restart, "the cluster is being stopped");
+    if (job->run && job->run->save_trouble.empty()) saving.push_back(job->id);
+    if (job->life().has_workers() && has_unsaved_steps(*job)) unsaved.push_back(job->id);
+  }
+  return answer({{"saving", saving}, {"unsaved", unsaved}});
+}
+
 // The users are not among the leader's records, so it only remembers which changes were made.
 bool note_user_change(Cluster& cluster, const Request& request) {
   const bool is_known = has_mark(cluster.ledger.user_changes, mark_of(request));
@@ -127,6 +145,7 @@ Answer dispatch(Cluster& cluster, const Request& request) {
   if (action == "hold") return answer(hold(cluster, find_job(cluster, request.target), request));
   if (action == "drain") return drain(cluster, request);
   if (action == "remove") return remove(cluster, request);
+  if (action == "wind-down") return wind_down(cluster, request);
   if (action == "unpack") return answer(unpack_stage(cluster, request));
   if (action == "upload") return answer(begin_upload(cluster, request));
   if (action == "slab_place") return answer(place_slab(cluster, request));

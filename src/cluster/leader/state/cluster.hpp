@@ -69,6 +69,7 @@ struct Worker {
   std::map<NodeName, double> unanswered;  // runners that heard nothing of its copies; until when
   double silent_until = kLongAgo;         // so many have not that the fault is its own
   std::vector<Index> settled_losses;      // of those in its last heartbeat
+  std::vector<std::pair<ShardId, CopyKind>> leftovers;  // that could go, as of the last round
   std::optional<DatasetId> last_damaged;
   std::set<DatasetId> excused;  // it lacked them under the records whose loss has been accepted
   double swept_at = kLongAgo;   // when damage last put all its copies in doubt
@@ -284,6 +285,15 @@ struct Strays {
   double stale_at = std::numeric_limits<double>::infinity();
 };
 
+// How far a dataset's leftovers have been dealt with. Any change begins that anew.
+struct Clearing {
+  Index as_of = 0;                       // Cluster::health_changes
+  std::optional<Protection> protection;  // then
+  std::map<Rank, bool> is_sound;         // of shards with leftovers: each named copy, by a check
+  double check_at = 0;
+  bool is_done = false;  // there are none, or they must stay
+};
+
 struct Dataset {
   DatasetRecord next;
   std::shared_ptr<const DatasetRecord> durable;
@@ -304,6 +314,7 @@ struct Dataset {
   Index inspected = 0;  // the rank to go on from, if the last inspection was cut short
   std::map<Rank, ShardCare> care;
   Strays strays;
+  std::optional<Clearing> clearing;
   double written_at = kLongAgo;  // if in this leader's time
   std::set<Rank> to_scrub;
   // The workers that are to delete it for room. That lapses, and its repairs go on, once
@@ -420,6 +431,7 @@ struct Cluster {
   double arrived_at = kLongAgo;  // when a worker last joined or returned, unless it keeps failing
   bool reschedule = true;
   std::optional<std::string> lack_of_room_for_records;  // why no job may step, if none may
+  double winds_down_until = kLongAgo;                   // jobs stop at a save, and none starts
   double roster_due = std::numeric_limits<double>::infinity();
   std::vector<std::string> notes;              // for the log
   std::vector<std::string> broken_invariants;  // since the last output
