@@ -36,6 +36,13 @@ void CopyWatch::add(const Copy& copy) {
   lost_.erase(key_of(copy));
 }
 
+void CopyWatch::note_deleted(const Copy& copy) {
+  const Key key = key_of(copy);
+  const std::lock_guard lock(mutex_);
+  watched_.erase(key);
+  lost_[key] = {++last_id_, key.first, key.second, copy.name() + " was deleted as a leftover"};
+}
+
 void CopyWatch::forget(const DatasetId& dataset) {
   const std::lock_guard lock(mutex_);
   erase_dataset(watched_, dataset);

@@ -22,6 +22,8 @@ class CopyWatch {
 
   // The copy has just been written or found sound, which ends any earlier loss of it.
   void add(const Copy& copy);
+  // It is a loss, whether or not it was being watched.
+  void note_deleted(const Copy& copy);
   void forget(const DatasetId& dataset);
 
   // At the next files in turn. Files often go together, so after a loss it looks at all.

@@ -174,6 +174,7 @@ std::vector<Listing> Keeper::listings() const { return state_->store.listings();
 std::vector<LostCopy> Keeper::losses() const { return state_->store.losses(); }
 void Keeper::settle_losses(std::span<const Index> ids) { state_->store.settle_losses(ids); }
 void Keeper::remove(const DatasetId& dataset) { state_->store.remove(dataset); }
+void Keeper::discard(const Listing& copies) { state_->store.discard(copies); }
 void Keeper::note_failed_write(Index bytes) { state_->store.note_failed_write(bytes); }
 bool Keeper::is_unwritable() const { return state_->store.is_unwritable(); }
 Index Keeper::free_bytes() const { return state_->store.free_bytes(); }

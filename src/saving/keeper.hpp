@@ -102,6 +102,8 @@ class Keeper {
 
   // Deletes all of a dead dataset, and ends the tasks that work on it.
   void remove(const DatasetId& dataset);
+  // Deletes only those copies. Each is then among the losses.
+  void discard(const Listing& copies);
 
   // It honours those of that era or a later one, until that monotonic time. At first it honours
   // none.

@@ -183,6 +183,27 @@ void Store::remove(const DatasetId& dataset) {
   wake_.notify_one();
 }
 
+void Store::discard(const Listing& copies) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [rank, kind] : copies.copies) discarded_.insert({{copies.dataset, rank}, kind});
+  wake_.notify_one();
+}
+
+// An empty folder goes too, or the inventory would go on naming its dataset.
+void Store::delete_discarded() {
+  std::unique_lock lock(mutex_);
+  const auto discarded = std::exchange(discarded_, {});
+  lock.unlock();
+  std::error_code ignored;  // a later listing shows whatever is left
+  for (const auto& [shard, kind] : discarded) {
+    const Copy copy{
+        .shard = shard, .data_fragments = kind.data_fragments, .fragment = kind.fragment};
+    std::filesystem::remove(final_path(folder_, copy), ignored);
+    watch_.note_deleted(copy);
+    std::filesystem::remove(folder_ / shard.dataset.text(), ignored);
+  }
+}
+
 void Store::keep_house(const std::stop_token& stop) {
   double last_survey = monotonic_seconds();
   double last_look = last_survey;
@@ -190,7 +211,8 @@ void Store::keep_house(const std::stop_token& stop) {
     std::set<DatasetId> doomed;
     {
       std::unique_lock lock(mutex_);
-      wake_.wait_for(lock, stop, kMeasureInterval, [&] { return !to_delete_.empty(); });
+      wake_.wait_for(lock, stop, kMeasureInterval,
+                     [&] { return !to_delete_.empty() || !discarded_.empty(); });
       is_last = stop.stop_requested();
       doomed.swap(to_delete_);
       std::erase_if(dead_, [now = monotonic_seconds()](const auto& dead) {
@@ -203,6 +225,7 @@ void Store::keep_house(const std::stop_token& stop) {
         recycle(dataset);
         std::filesystem::remove_all(folder_ / dataset.text(), ignored);
       }
+      delete_discarded();
       make_listings();
       // Before anything that a dead disk would cut short.
       if (monotonic_seconds() - last_look >= kMeasureInterval.count()) {

@@ -60,11 +60,13 @@ class Store {
   std::vector<LostCopy> losses() const { return watch_.losses(); }
   void settle_losses(std::span<const Index> ids) { watch_.settle(ids); }
   void remove(const DatasetId& dataset);
+  void discard(const Listing& copies);
 
  private:
   void claim_disk(const ClusterKey& key);
   void keep_house(const std::stop_token& stop);
   void recycle(const DatasetId& dead);
+  void delete_discarded();
   void prepare_spare();
   void look_for_losses();
   void survey();
@@ -88,6 +90,7 @@ class Store {
   // a survey, and so removed again.
   std::map<DatasetId, double> dead_;  // since when
   std::set<DatasetId> to_delete_;
+  std::set<std::pair<ShardId, CopyKind>> discarded_;
   std::map<DatasetId, std::optional<Listing>> listings_;  // that are wanted
   double surveying_since_ = std::numeric_limits<double>::infinity();
   bool is_dead_ = false;  // the last survey could not read the disk

@@ -35,6 +35,19 @@ def test_copies_on_dead_disks_are_replaced(start_cluster, case, tmp_path):
         assert results(cluster, job, tmp_path / "after") == before
 
 
+def test_the_copies_that_a_drain_has_replaced_are_deleted(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=6)
+    job = finished_job(cluster, case())
+    owner, *rest = holders(cluster, job)
+    cluster.command("drain", owner["name"])
+    wait_until(lambda: not copies(owner, job) and all(len(copies(n, job)) == 1 for n in rest), 120)
+    await_protection(cluster, job, 3)
+    assert not any(node["damaged"] for node in cluster.nodes(role="worker"))
+    before = results(cluster, job, tmp_path / "before")
+    destroy(cluster, holders(cluster, job)[:3])
+    assert results(cluster, job, tmp_path / "after") == before
+
+
 def test_a_read_only_disk_keeps_its_copy_and_holds_up_no_other(start_cluster, case):
     cluster = start_cluster(workers=12)
     job = finished_job(cluster, case())

@@ -3,6 +3,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/data/joins.hpp"
+#include "cluster/leader/data/leftovers.hpp"
 #include "cluster/leader/data/removal.hpp"
 #include "cluster/leader/data/repair.hpp"
 #include "cluster/leader/data/room.hpp"
@@ -165,6 +166,7 @@ struct Leader::State {
       if (job.is_rebuild() && !job.deleted) tend_rejoining(cluster, job);
     tend_joins(cluster);
     tend_errands(cluster);
+    tend_leftovers(cluster);
     for (auto& [id, job] : cluster.jobs)
       if (job.events_due <= cluster.now) cluster.touch(id);
     tend_uploads(cluster);
@@ -195,6 +197,7 @@ struct Leader::State {
         return {400, {{"error", "this request has been tried before; make it anew"}}};
       return {200, {{"accepted", has_mark(taken.done, mark)}}};
     }
+    if (timeline.is_behind()) doubt_every_disk(cluster);
     const bool accepted = timeline.accept_loss();
     add_mark(accepted ? taken.done : taken.refused, mark);
     if (mark) cluster.touch(Singleton::ledger);

@@ -116,6 +116,7 @@ struct Errands {
   bool is_released = false;  // it is ephemeral and has been told to end, and nothing needs it now
   bool hurries = false;      // its repairs rescue copies, so they make no way for the steps
   Receipts receipts;         // for those of the dead that were archived
+  std::vector<Listing> leftovers;  // copies to delete, and to report as losses
 };
 
 // As a worker derives them, when a heartbeat is answered and when they change. It ignores an era,

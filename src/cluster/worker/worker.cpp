@@ -138,8 +138,9 @@ class Worker {
     ordered_at_ = monotonic_seconds();
     if (orders.measures_speed) probe_.start_if_due();
     if (orders.tries_disk) disk_probe_.start_if_due();
-    if (!orders.dead.empty())
-      witness_.when_durable([this, dead = orders.dead] {
+    if (!orders.dead.empty() || !orders.leftovers.empty())
+      witness_.when_durable([this, dead = orders.dead, leftovers = orders.leftovers] {
+        for (const Listing& copies : leftovers) keeper_.discard(copies);
         for (const DatasetId& dataset : dead) keeper_.remove(dataset);
         inbox_.post([this] { has_news_ = true; });
       });

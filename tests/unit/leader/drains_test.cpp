@@ -1,9 +1,9 @@
 // A worker that is shown as drained can be turned off.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "leader/couriers.hpp"
 #include "leader/running_job.hpp"
+#include "saving/rebuilding.hpp"
 
 namespace millrace::model {
 namespace {
@@ -89,15 +89,98 @@ TEST(Drains, AWorkerThatARepairIsAboutToWriteToNeverGoesBackToDraining) {
   EXPECT_EQ(shown.size(), 3);
 }
 
-// Expected to fail. Replaced copies stay as a last resort, until their dataset goes.
-TEST(Drains, KnownIssueTheyFreeTheRoomOfTheCopiesThatWereMoved) {
+TEST(Drains, TheyFreeTheRoomOfTheCopiesThatWereMoved) {
   World world(12, 1);
   world.run_until(world.submit(small_case(1, 10)), "finished", 30);
   world.ask("drain", "w0000");
   world.run_until([&] { return state_of(world, 0) == "drained"; }, 30);
   world.run_for(60);
-  const std::size_t files = world.machine(0).disk.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(files, 0), "files");
+  EXPECT_EQ(world.machine(0).disk.size(), 0);
+}
+
+// A finished job, whose first worker is about to be drained.
+struct Leftovers : testing::Test {
+  Leftovers() { world.run_until(job, "finished", 30); }
+  void drain() {
+    world.ask("drain", "w0000");
+    world.run_until([&] { return state_of(world, 0) == "drained"; }, 30);
+  }
+  const Manifest& save() const { return world.store.manifests.begin()->second; }
+  Index count() const {
+    Index files = 0;
+    for (const auto& [name, machine] : world.machines.all) files += std::ssize(machine.disk);
+    for (const ShardRecord& shard : save().shards) files -= std::ssize(nodes_of(shard.placement));
+    return files;
+  }
+
+  World world{6, 1};
+  JobId job = world.submit(small_case(2, 10));
+};
+
+TEST_F(Leftovers, FragmentsOfAnEarlierCodeGoFromWorkersThatStay) {
+  drain();
+  ASSERT_GT(count(), std::ssize(world.machine(0).disk));
+  world.replace_leader(1);
+  world.run_until([&] { return count() == 0; }, 100);
+  EXPECT_TRUE(world.machines.is_whole(save()));
+  world.run_for(10);
+  for (const Json& worker : world.leader().workers()) EXPECT_EQ(worker["damaged"], 0);
+  for (const auto& [name, machine] : world.machines.all) EXPECT_TRUE(machine.losses.empty());
+}
+
+TEST_F(Leftovers, StayWhileTheNamedCopiesAreGoneUnnoticed) {
+  drain();
+  world.run_for(20);
+  const Index before = count();
+  world.watchers.emplace_back([&](bool /*is_shown*/) {
+    if (world.machines.is_whole(save())) return;
+    ASSERT_TRUE(world.machine(0).disk.contains({save().id, Rank(0)}));
+  });
+  for (const auto& [name, copy] : copies_of(save().id, save().shards[0]))
+    world.machines.all.at(name).disk.erase(copy);
+  ASSERT_LT(count(), before);
+  world.run_until([&] { return count() == 0 && world.machines.is_whole(save()); }, 200);
+}
+
+TEST_F(Leftovers, StayWhileAClientHoldsTheDataset) {
+  const Json hold = world.ask("hold", job).body["hold"];
+  drain();
+  const Index before = count();
+  for (Index turn = 0; turn < 10; ++turn) {
+    world.ask("hold", job, {{"hold", hold}});
+    world.run_for(10);
+  }
+  EXPECT_EQ(count(), before);
+  world.run_until([&] { return count() == 0; }, 100);
+}
+
+TEST_F(Leftovers, StayWhileTheDatasetIsWeakerThanTheListedWorkersCouldMakeIt) {
+  drain();
+  const std::set<CopyId> before = world.machine(0).disk;
+  for (const Index number : {4, 5}) world.crash(world.machine(number));
+  world.run_for(200);
+  EXPECT_EQ(world.machine(0).disk, before);
+  for (const Index number : {4, 5}) world.machines.start(world.machine(number));
+  world.run_until([&] { return count() == 0; }, 100);
+}
+
+TEST_F(Leftovers, ThatHaveGoneDoNotCountForRestoredRecordsThatNameThem) {
+  Store backup = world.store;
+  drain();
+  world.run_until([&] { return count() == 0; }, 100);
+  world.replace_leader(1);
+  backup.written = world.store.written;
+  world.store = backup;
+  world.run_until([&] { return world.has_leader() && world.leader().complaint(); }, 10);
+  world.run_for(5);
+  world.ask("accept-loss", "");
+  world.run_until(
+      [&] {
+        const bool is_whole = world.machines.is_whole(save());
+        EXPECT_TRUE(is_whole || world.status(job)["protection"]["workers"] <= 0) << world.now;
+        return is_whole;
+      },
+      20);
 }
 
 struct DrainsAndUploads : testing::Test {

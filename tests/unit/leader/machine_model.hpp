@@ -110,6 +110,7 @@ struct Machine {
   std::list<Solver> solvers;
   std::map<Index, std::pair<ProtectTask, std::optional<ProtectResult>>> repairs;
   std::vector<DatasetId> to_list;
+  Index last_deletion = 0;  // these losses count down, so that tests can number their own
   std::vector<LostCopy> losses;
   bool searches = false;  // no leader answers it
   bool has_news = true;

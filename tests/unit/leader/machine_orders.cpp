@@ -92,6 +92,12 @@ void Machines::obey(Machine& machine, const Orders& orders) {
     if (std::erase_if(machine.disk, [&](const CopyId& copy) { return copy.dataset == id; }) > 0)
       machine.inventory_changed = true;
   }
+  for (const auto& [id, copies] : orders.leftovers)
+    for (const auto& [rank, kind] : copies) {
+      const auto [k, fragment] = kind;
+      machine.inventory_changed |= machine.disk.erase({id, rank, k == 1 ? 0 : k, fragment}) > 0;
+      machine.losses.push_back({--machine.last_deletion, {id, rank}, kind, "deleted"});
+    }
   for (const Receipt& receipt : orders.receipts) add_receipt(machine.receipts, receipt);
   std::erase_if(machine.repairs, [&](const auto& known) {
     return std::none_of(orders.repairs.begin(), orders.repairs.end(),

@@ -268,6 +268,10 @@ void collect_garbage(Cluster& cluster) {
   });
 }
 
+bool is_held(const Cluster& cluster, const Dataset& dataset) {
+  return std::ranges::any_of(dataset.holds, [&](auto& hold) { return hold.second >= cluster.now; });
+}
+
 bool is_only_in_reserve(const Cluster& cluster, const Dataset& dataset) {
   const DatasetId& id = dataset.next.manifest.id;
   return !dataset.next.kept && is_needed(cluster, id, dataset) &&
@@ -386,6 +390,14 @@ void doubt_all_copies(Cluster& cluster, const NodeName& node) {
     if (!dataset.deleted) doubt_copies(cluster, dataset, node);
 }
 
+void doubt_every_disk(Cluster& cluster) {
+  for (auto& [name, worker] : cluster.workers) {
+    worker.record.restarted = cluster.steady_date();
+    doubt_all_copies(cluster, name);
+  }
+  cluster.touch(Singleton::roster);
+}
+
 bool has_copy(const Placement& placement, const NodeName& node) {
   return placement.owner == node || std::find(placement.holders.begin(), placement.holders.end(),
                                               node) != placement.holders.end();
@@ -446,7 +458,9 @@ void take_losses(Cluster& cluster, Worker& worker, std::span<const LostCopy> los
       return shard != nullptr && (copy_on(shard->placement, worker.name()) != loss.kind ||
                                   record.copies.is_bad(rank, worker.name()));
     };
-    const Dataset* const dataset = find_committed(cluster, loss.shard.dataset);
+    Dataset* const dataset = find_committed(cluster, loss.shard.dataset);
+    if (auto* const listed = dataset != nullptr ? find(dataset->strays.copies, rank) : nullptr)
+      listed->erase({worker.name(), loss.kind});
     if (dataset == nullptr) {
       if (is_dead(cluster, loss.shard.dataset, worker)) worker.settled_losses.push_back(loss.id);
     } else if (!is_out_of(dataset->next)) {

@@ -77,6 +77,9 @@ bool is_lost(const Cluster& cluster, const DatasetRecord& record, const ShardRec
 // The node's copies do not count until they have been checked.
 void doubt_copies(const Cluster& cluster, Dataset& dataset, const NodeName& node);
 void doubt_all_copies(Cluster& cluster, const NodeName& node);
+// For records that have gone back in time, and may name copies that were replaced and then deleted.
+// Each worker counts as restarted, so a new leader doubts them too.
+void doubt_every_disk(Cluster& cluster);
 
 bool has_copy(const Placement& placement, const NodeName& node);
 bool has_copy(const Manifest& manifest, const NodeName& node);
@@ -99,6 +102,7 @@ void on_restart(Cluster& cluster, Worker& worker, bool has_new_disk);
 // Ends it, whether or not it is done. Those that it may have written to become former holders.
 void cancel_repair(Cluster& cluster, Dataset& dataset, Rank rank);
 
+bool is_held(const Cluster& cluster, const Dataset& dataset);
 // A job's fallback that nothing else needs.
 bool is_only_in_reserve(const Cluster& cluster, const Dataset& dataset);
 

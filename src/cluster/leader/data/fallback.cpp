@@ -131,10 +131,6 @@ bool may_be_read_again(const Cluster& cluster, const Job& job, const SavePoint& 
   return dataset != nullptr ? may_return(cluster, *dataset) : !point.save && !job.spec().start;
 }
 
-bool is_held(const Cluster& cluster, const Dataset& dataset) {
-  return std::ranges::any_of(dataset.holds, [&](auto& hold) { return hold.second >= cluster.now; });
-}
-
 // The last save then stands in for the fallback, on the workers that lose it. So it must stay until
 // a later one is as safe as the fallback has been, or stands in for it in turn.
 void stand_in(Cluster& cluster, Job& job, const SavePoint& fallback) {

@@ -11,14 +11,18 @@ constexpr double kPassOverSeconds = 60;
 
 }  // namespace
 
+bool ask_for_listing(Cluster& cluster, const Dataset& dataset, Worker& worker) {
+  if (!worker.up() || !std::ranges::binary_search(worker.inventory, dataset.id()) ||
+      dataset.strays.listed_by.contains(worker.name()))
+    return false;
+  if (worker.to_list.insert(dataset.id()).second) cluster.to_order.insert(worker.name());
+  return true;
+}
+
 void look_for_strays(Cluster& cluster, Dataset& dataset) {
-  const DatasetId& id = dataset.next.manifest.id;
   if (dataset.strays.stale_at <= cluster.now) dataset.strays = {};
   if (std::exchange(dataset.strays.asked_at, cluster.now) == cluster.now) return;
-  for (auto& [name, worker] : cluster.workers)
-    if (worker.up() && std::ranges::binary_search(worker.inventory, id) &&
-        !dataset.strays.listed_by.contains(name) && worker.to_list.insert(id).second)
-      cluster.to_order.insert(name);
+  for (auto& [name, worker] : cluster.workers) ask_for_listing(cluster, dataset, worker);
 }
 
 void take_listings(Cluster& cluster, Worker& worker, std::span<const Listing> listings) {

@@ -7,7 +7,9 @@
 
 namespace millrace::leader {
 
-// Asks the workers whose inventories name the dataset for its files, unless they have answered.
+// Asks for its files if its inventory names the dataset. Returns whether an answer is awaited.
+bool ask_for_listing(Cluster& cluster, const Dataset& dataset, Worker& worker);
+// Asks all the workers.
 void look_for_strays(Cluster& cluster, Dataset& dataset);
 void take_listings(Cluster& cluster, Worker& worker, std::span<const Listing> listings);
 std::vector<DatasetId> datasets_to_list(const Worker& worker);

@@ -67,6 +67,7 @@ class Outcome {
     for (const NodeName& node : nodes_of(task_.record.placement)) take_verdict(node);
     if (move(sites) || bad_copies() != was_bad || (had_doubts && !copies_.has_unchecked()))
       dataset_.mended = true;
+    if (dataset_.clearing) dataset_.clearing->is_sound[shard_.rank] = has_proven_all();
     cancel_repair(cluster_, dataset_, shard_.rank);
     date_checks(cluster_, dataset_);
     if (has_runner_failed())
@@ -98,6 +99,12 @@ class Outcome {
   // Whatever was heard of a copy meanwhile may be newer than the task's look at it.
   bool is_proven(const NodeName& node) const {
     return sound_.contains(node) && !questioned_.contains(node);
+  }
+
+  bool has_proven_all() const {
+    return std::ranges::all_of(nodes_of(shard_.placement), [&](const NodeName& node) {
+      return is_named(node) && is_proven(node);
+    });
   }
 
   bool has_runner_failed() const {

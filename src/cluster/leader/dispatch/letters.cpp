@@ -3,6 +3,7 @@
 #include "cluster/leader/crews/shown_steps.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/drains.hpp"
+#include "cluster/leader/data/leftovers.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/failure_rate.hpp"
@@ -58,6 +59,7 @@ Letter bare_letter(const Cluster& cluster, const Worker& worker) {
   errands.measures_speed = may_have_recovered(cluster, worker);
   for (const auto& [id, repair] : worker.repairs) errands.repairs.push_back(repair);
   errands.to_list = datasets_to_list(worker);
+  errands.leftovers = leftovers_on(cluster, worker);
   errands.settled_losses = worker.settled_losses;
   return letter;
 }
