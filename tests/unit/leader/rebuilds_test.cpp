@@ -200,8 +200,9 @@ TEST_F(WeakSaves, AJobThatBlewUpGetsItsResultsBackAndStaysFailed) {
 
 TEST_P(WeakSavesEitherWay, ARebuildEndsWhenWhatItMakesIsGivenUp) {
   begin_rebuild_for_records();
-  const std::string advice = warnings();
-  const Index step = std::stoll(advice.substr(advice.find(' ', advice.find("records_to"))));
+  Step step(400);  // at which the lost records end
+  for (const DatasetId& id : world_.store.kept)
+    if (id.step >= Step(300)) step = std::min(step, id.step);
   const Reply reply =
       GetParam() ? world_.ask("delete", job_) : world_.ask("forget", job_, {{"records_to", step}});
   ASSERT_EQ(reply.status, 200);

@@ -98,6 +98,21 @@ TEST_F(Splits, GiveBackAllWhenTheSameCopyIsRestoredAgain) {
   expect_all_back();
 }
 
+// The first leader of the copy and that of the restore begin the same join, under the same id.
+TEST_F(Splits, AreNotHeldUpByAJoinThatTheRestoredLeaderHadBegun) {
+  submit(8);
+  world_.run_until([&] { return world_.store.kept.size() == 4; }, 60);
+  world_.replace_leader(1);
+  copy_ = world_.store;
+  const Index term = world_.term();
+  join_all();
+  world_.replace_leader(1);
+  world_.go_back_to_term(term - 1);
+  for (auto& [name, machine] : world_.machines.all) machine.frozen_until = world_.now + 3;
+  go_back();
+  expect_all_back();
+}
+
 TEST_F(Splits, LogNoAttemptThatDoesNotStart) {
   start(30);
   world_.ask("pause", job_);

@@ -94,6 +94,12 @@ void World::replace_leader(double gap, double zombie_seconds) {
     link.search_until = elect_at_ + (pick(3) == 0 ? uniform(0, zombie_seconds) : uniform(0, 2));
 }
 
+void World::go_back_to_term(Index term) {
+  seats_.clear();
+  term_ = term;
+  for (auto& [name, link] : links_) link.term = 0;
+}
+
 void World::freeze_leader(double seconds) {
   if (has_leader()) seats_.back().frozen_until = now + seconds;
 }

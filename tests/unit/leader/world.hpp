@@ -49,6 +49,8 @@ class World {
   // The next leader starts after `gap`. Until `zombie_seconds` have passed, the old one goes on
   // giving orders to workers that have not found the new, but its batches never commit.
   void replace_leader(double gap, double zombie_seconds = 0);
+  // For restored records, whose leaders count their terms from that one again.
+  void go_back_to_term(Index term);
   void freeze_leader(double seconds);
 
   // Sent again to each new leader until it is answered.

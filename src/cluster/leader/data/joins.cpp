@@ -194,12 +194,14 @@ void give_up(Cluster& cluster, const Join& join) {
   }
 }
 
-// Empty if any has been let go, as after `archive`.
+// Empty if any has been let go, as after `archive`, or if the records have gone back in time. A
+// leader whose records are lost may then have made a join of the very same id, to be split.
 Parts parts_of(const Cluster& cluster, const Join& join) {
   Parts parts;
   for (const DatasetId& id : join.record.replaces) {
     const Dataset* const part = find(cluster.datasets, id);
-    if (part == nullptr || part->deleted || !part->next.kept) return {};
+    if (part == nullptr || part->deleted || !part->next.kept || part->next.era != cluster.era)
+      return {};
     parts.push_back(&part->next.manifest);
   }
   return parts;
