@@ -41,6 +41,15 @@ def stands_still(story, full, warnings):
     story.more.append(story.statuses[2] | event("status", 250, warnings=warnings))
 
 
+def last_step_shown_late(story):
+    story.faults.clear()
+    story.befall(21, 48, "pause", "c1", "c2", "c3")
+    story.show(18, step=14, time=3.5)
+    set_times(story.statuses[1], 51)
+    story.second["date"] = 52
+    set_times(story.statuses[2], 53)
+
+
 DOCTORINGS = {
     "resumes_from_the_latest_save": [
         lambda s: s.second.update(from_step=0),
@@ -153,6 +162,8 @@ DOCTORINGS = {
         lambda s: (s.faults.clear(), s.befall(17, 21.9, "pause", "w1")),
         lambda s: (s.faults.clear(), s.befall(20, 21, "crash", "c2")),
         lambda s: (s.faults.clear(), s.befall(10, 60, "slow", "w1")),
+        lambda s: last_step_shown_late(s),
+        lambda s: (last_step_shown_late(s), s.befall(2, 3, "crash", "w1")),
     ],
     "acknowledged_orders_hold": [
         lambda s: s.order(6, "pause", "1"),
@@ -244,6 +255,13 @@ def test_a_machine_that_erred_may_get_a_strike():
     story.befall(20, 21, "flip", "w1")
     strike_seen(story)
     assert findings(story) == {}
+
+
+def test_a_crash_costs_a_rollback_though_its_last_step_is_shown_much_later():
+    story = Story()
+    last_step_shown_late(story)
+    story.befall(20, 20.5, "crash", "w1", "w2")
+    assert "only_lost_workers_cost_a_rollback" not in findings(story)
 
 
 def test_sound_orders_pass():

@@ -109,7 +109,14 @@ def only_lost_workers_cost_a_rollback(history: History) -> Findings:
             own = [status for status in job.statuses if status["attempt"] == ended["attempt"]]
             if not own or own[-1]["step"] <= max(attempt["from_step"], own[0]["step"]):
                 continue
-            last_stepped = next(s["end"] for s in own if s["step"] == own[-1]["step"])
+            first_shown = next(s["end"] for s in own if s["step"] == own[-1]["step"])
+            earlier = max(s["end"] for s in own if s["step"] < own[-1]["step"])
+            # While coordinators are away, a step is shown long after it was taken.
+            hidden = (
+                max(fault.start, earlier) for fault in history.faults
+                if fault.nodes & history.coordinators and fault.overlaps(earlier, first_shown)
+            )
+            last_stepped = min([first_shown, *hidden])
             span = (last_stepped - AFTERMATH_SECONDS, attempt["date"] + 1 + history.slack)
             if not was_harmed(history, own, *span):
                 yield (
