@@ -1,0 +1,18 @@
+# Replaced copies kept their room
+
+**Found by.** It was a known issue of 0.4.0. A model that tested recoding measured it.
+
+**How it showed.** A finished job's files grew from 11 MB to 26 MB over outages of racks, and stayed so.
+
+**Cause.** Only whole datasets were ever deleted. Replaced copies were kept on purpose, since two bugs of lost data had been mended by finding them
+again.
+
+**Fix.** They go once their dataset has had all that the listed workers could give, and at least three losses, for 30 s, while nothing reads or
+rewrites it. Each copy that the manifest names of that shard must first be found sound. The worker reports each deletion as a loss, so an order that
+a repair has overtaken cannot leave a copy counted. A backup's manifests can now name files that are gone, in a folder that is still there. So
+`accept-loss` has all copies checked.
+
+**Test.** `Drains.TheyFreeTheRoomOfTheCopiesThatWereMoved`, `Leftovers.*`, and `test_the_copies_that_a_drain_has_replaced_are_deleted`.
+
+**Cost.** A repaired shard is read once more. After `accept-loss` all data is read once, and `protection` is 0 until then. Old copies no longer help
+after a loss beyond `protection`.
