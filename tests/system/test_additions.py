@@ -109,3 +109,19 @@ def test_additions_outlast_another_count_of_parts_and_a_second_field_set_aside(r
     for path in kept:
         with h5py.File(path) as file:
             assert "mine" in file
+
+
+def test_a_table_that_a_later_span_lacks_is_kept(case, tmp_path):
+    out = tmp_path / "out"
+    (tmp_path / "lull.toml").write_text("""
+        grid = { size = [4.0, 2.0, 2.0], cells = [8, 16, 8] }
+        flow = { viscosity = 0.005, pressure_gradient = [[10.0, 0.01], [11.0, 0.0]] }
+        scalars = [{ name = "heat", bottom_value = 1, top_value = 0, buoyancy = 0.1, noise = 0.01 }]
+        time = { end_time = 40.0 }
+        statistics = { start_time = 0.0, every_steps = 1 }""")
+    millrace("run", tmp_path / "lull.toml", "--out", out, "--threads", 1)
+    table = out / "statistics_wall_units.csv"
+    edited = table.read_text().replace("\n", ",mine\n")
+    table.write_text(edited)
+    assert f"{table} is no part" in millrace("export", out, "--out", out, "--from-time", 20).stderr
+    assert (out / "earlier" / f"{table.stem}.1.csv").read_text() == edited and not table.exists()

@@ -104,10 +104,9 @@ bool has_additions(const Path& file, const Path& successor) {
   return !std::ranges::includes(members_of(successor), members_of(file));
 }
 
-void tell(const Path& file, const Path& kept) {
-  fmt::print(stderr,
-             "Warning: {} is written anew, without what was added to it. The old file is now {}\n",
-             file.string(), kept.string());
+void tell(const Path& file, std::string_view fate, const Path& kept) {
+  fmt::print(stderr, "Warning: {} {}. The old file is now {}\n", file.string(), fate,
+             kept.string());
 }
 
 }  // namespace
@@ -131,7 +130,8 @@ std::string with_checksum(const std::string& xml) {
 void Additions::operator()(const Path& file, const Path& successor) const {
   if (!fs::exists(file)) return;
   if (file.extension() == ".csv") return keep_columns(file, heading_of(successor));
-  if (has_additions(file, successor)) tell(file, keep_in_earlier(file, results_));
+  if (has_additions(file, successor))
+    tell(file, "is written anew, without what was added to it", keep_in_earlier(file, results_));
 }
 
 void Additions::keep_columns(const Path& table, std::string_view heading) const {
@@ -141,7 +141,13 @@ void Additions::keep_columns(const Path& table, std::string_view heading) const 
     return;
   const Path kept = vacant_place_for(table, results_);
   copy_durably(table, kept);
-  tell(table, kept);
+  tell(table, "is written anew, without some of its columns", kept);
+}
+
+void Additions::set_aside(const Path& table) const {
+  if (!fs::exists(table)) return;
+  tell(table, "is no part of this export", keep_in_earlier(table, results_));
+  fs::remove(table);
 }
 
 }  // namespace millrace::inline files

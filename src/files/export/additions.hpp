@@ -29,6 +29,8 @@ class Additions {
   void operator()(const Path& file, const Path& successor) const;
   // For a table that is about to be overwritten where it lies, under that heading.
   void keep_columns(const Path& table, std::string_view heading) const;
+  // For a table that this export does not write, so that nothing tells what was added to it.
+  void set_aside(const Path& table) const;
 
  private:
   Path results_;

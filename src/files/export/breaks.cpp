@@ -1,6 +1,7 @@
 #include "files/export/breaks.hpp"
 
 #include "base/json.hpp"
+#include "files/export/additions.hpp"
 
 namespace millrace::inline files {
 
@@ -23,12 +24,14 @@ bool has_breaks(const hdf5::Reader& file, std::span<const Break> breaks) {
 }
 
 void write_breaks_csv(std::span<const Break> breaks, const Path& folder) {
-  if (breaks.empty()) return void(std::filesystem::remove(folder / "breaks.csv"));
+  const Path path = folder / "breaks.csv";
+  if (breaks.empty()) return Additions(folder).set_aside(path);
   std::string text = "realisation,saved_step,saved_time,step,time\n";
   for (const Break& gap : breaks)
     text += fmt::format("{},{},{},{},{}\n", realisation_at(breaks, gap.step + 1), gap.saved_step,
                         gap.saved_time, gap.step, gap.time);
-  write_file_durably(folder / "breaks.csv", bytes_of(text));
+  Additions(folder).keep_columns(path, text);
+  write_file_durably(path, bytes_of(text));
 }
 
 }  // namespace millrace::inline files

@@ -148,7 +148,7 @@ void write_csv(const Table& table, const std::vector<Abscissa>& abscissae, std::
   std::vector<Quantity> columns;
   for (const Quantity& quantity : table.statistics.quantities())
     if (quantity.abscissae == abscissae) columns.push_back(table.scaled(quantity));
-  if (columns.empty()) return void(std::filesystem::remove(path));  // of an earlier export
+  if (columns.empty()) return table.additions.set_aside(path);
   std::vector<Coordinate> coordinates;
   CsvFile file(path);
   for (const Abscissa abscissa : abscissae) {
@@ -223,7 +223,7 @@ void write_statistics(const JobResults& job, const Statistics& statistics, const
     write_csv(wall_table, {Abscissa::y}, "", whole);
     write_csv(wall_table, {Abscissa::lower_y}, "folded/", folded);
   } else {
-    for (const Path& stale : {whole, folded}) std::filesystem::remove(stale);
+    for (const Path& stale : {whole, folded}) table.additions.set_aside(stale);
   }
   file.commit(table.additions);
 }

@@ -109,14 +109,23 @@ struct Heading {
 
   // A row may be separated in another way than its heading, which is often a comment.
   std::optional<Fields> split(std::string_view row) const {
-    if (Fields fields = fields_of(row, separators); fields.size() == names.size()) return fields;
-    for (const std::string_view other : kSeparators)
-      if (Fields fields = fields_of(row, other); fields.size() == names.size()) return fields;
-    // R puts each row's name first, in quotes, and gives that column no heading. It quotes no
-    // number, and ends no row with a separator.
-    const Fields fields = fields_of(row, separators);
-    if (!row.starts_with('"') || fields.size() != names.size() + 1 || fields.back().empty())
-      return std::nullopt;
+    // Taken for blanks, a named row's tabs would lose a gap, and the name would make up the count.
+    std::optional<Fields> values = values_after_name(row, "\t");
+    if (!values) {
+      if (Fields fields = fields_of(row, separators); fields.size() == names.size()) return fields;
+      for (const std::string_view other : kSeparators)
+        if (Fields fields = fields_of(row, other); fields.size() == names.size()) return fields;
+      values = values_after_name(row, separators);
+    }
+    // In a row that ends with a separator, the name may be a value.
+    return values && values->back().empty() ? std::nullopt : values;
+  }
+
+  // R puts each row's name first, in quotes, and gives that column no heading. It quotes no number.
+  std::optional<Fields> values_after_name(std::string_view row, std::string_view between) const {
+    if (!row.starts_with('"')) return std::nullopt;
+    const Fields fields = fields_of(row, between);
+    if (fields.size() != names.size() + 1) return std::nullopt;
     Fields values(fields.begin() + 1, fields.end());
     const auto is_quoted_number = [&](std::string_view value) {
       return !value.empty() && row[value.data() - row.data() - 1] == '"' &&
