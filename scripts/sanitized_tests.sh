@@ -7,6 +7,7 @@ cd "$(dirname "$0")/.."
 folder=$(realpath "$1") jobs=$2 stage=$3
 
 system_tests=(
+  test_bench.py::test_the_critical_path_of_a_trace_is_as_long_as_the_steps
   test_cans_starts.py::test_a_cans_ekman_layer_turns_with_the_cases_rotation
   test_coordinators.py::test_a_worker_that_dies_with_the_leader_is_known_to_have_crashed
   test_coordinators.py::test_killing_everything_at_once_loses_nothing_that_was_shown

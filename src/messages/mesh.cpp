@@ -100,6 +100,7 @@ void Mesh::abort(const std::string& why, std::optional<Rank> suspect, bool by_da
 void Mesh::trace(std::function<void(const MeshEvent&)> tracer) {
   const std::lock_guard lock(mutex_);
   tracer_ = std::move(tracer);
+  is_traced_ = tracer_ != nullptr;
 }
 
 void Mesh::break_with(std::exception_ptr error) {

@@ -118,7 +118,7 @@ class Mesh {
   // How long, since the last call, this machine's own link to the network held up its messages.
   virtual double take_seconds_sending() { return 0; }
 
-  // Call it while no handler can run. `tracer` runs on the thread that causes the event.
+  // Replace a tracer only while no handler can run. It runs on the thread that causes the event.
   void trace(std::function<void(const MeshEvent&)> tracer);
 
   // `observer` is given the length of each wait, on the thread that waited. It may be empty.
@@ -146,13 +146,14 @@ class Mesh {
   void run(const Handler& handler, Rank from, Tag tag, Message message);
   void break_with(std::exception_ptr error);
   void note(const MeshEvent& event) const {
-    if (tracer_) tracer_(event);
+    if (is_traced_.load(std::memory_order_acquire)) tracer_(event);
   }
 
   Rank rank_;
   std::shared_ptr<MessagePool> pool_;
   Index tags_ = 0;
   std::function<void(const MeshEvent&)> tracer_;
+  std::atomic<bool> is_traced_{false};
   std::function<void(double)> waited_;
   std::atomic<Index> bytes_sent_{0};
   std::atomic<Index> messages_sent_{0};
