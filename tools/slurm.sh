@@ -141,7 +141,8 @@ rounds=$MILLRACE_CLUSTER/rounds
 # It exists while the nodes may have a later save than the pack has, and says where that is.
 left=$out/saves-on-nodes
 
-on_nodes=(env MILLRACE_SLURM_NODE=1 srun --overlap --whole --cpu-bind=none --no-kill
+# `scancel --full` signals the script's process group, and an srun would then kill its step.
+on_nodes=(env MILLRACE_SLURM_NODE=1 setsid --wait srun --overlap --whole --cpu-bind=none --no-kill
   --kill-on-bad-exit=0 --wait=0 --export=ALL)
 
 count_living_nodes() {
@@ -378,7 +379,7 @@ start_cluster() {
   local i
   mapfile -t heads < <(scontrol show hostnames | head -n 3)
   for i in "$out"/cluster-*; do
-    [[ ! $i =~ /cluster-[0-9_]+\.[0-9]+$ || ! -e $i/cluster.json ]] || rm -rf "$i"
+    [[ ! $i =~ /cluster-[0-9_]+\.[0-9]+$ || ! -e $i/cluster.json || $i == "$old_cluster" ]] || rm -rf "$i"
   done
   "${on_nodes[@]}" rm -rf "$data"
   millrace cluster init --dir "$MILLRACE_CLUSTER" --coordinators "$(IFS=, && echo "${heads[*]}")"
@@ -460,7 +461,9 @@ pack_restarted_job() {
 }
 
 # Packs the save that the last allocation has left on the nodes, because its own pack failed or it
-# was killed. It ends the script unless that save is packed, or is known not to be on these nodes.
+# was killed. It ends the script unless that save is packed, or is known not to be on these nodes,
+# or is to give way to another pack. Then it sets old_data and old_cluster, which stay until that
+# has been unpacked.
 pack_what_was_left() {
   local folder packed cluster data job heads nodelist
   { read -r folder; read -r packed; read -r cluster; read -r data; read -r job; read -ra heads
@@ -471,16 +474,22 @@ pack_what_was_left() {
   fi
   has_unpacked_save=1
   local -x MILLRACE_CLUSTER=$out/$cluster
-  local rounds=$out/$cluster/rounds packed_at=$SECONDS notice_step=
+  local rounds=$out/$cluster/rounds packed_at=$SECONDS notice_step='' is_changed=0
   local outcome="the save that was left on $nodelist cannot be read from these nodes"
   ! exists "$out/pack/" || ls "$out/pack/" > /dev/null
-  if [[ ,$packed, != *",$(pack_name "$out/pack"),"* ]]; then
-    outcome="the pack has been changed since a save was left on $nodelist"
-  else
-    adopt_finished_pack || leave_saves "cannot write in $out"
-    if restart_cluster && pack_restarted_job; then
-      outcome="step $packed_step, which was left on the nodes, is now packed"
-    fi
+  [[ ,$packed, == *",$(pack_name "$out/pack"),"* ]] || is_changed=1
+  if ((is_changed)) && exists "$out/pack/"; then
+    say "the pack has been changed since a save was left on $nodelist, so the job goes on from" \
+      "its last pack. If that fails, move the pack away to go on from the save"
+    old_data=$data old_cluster=$MILLRACE_CLUSTER has_unpacked_save=0
+    on_living_nodes "$self" end_processes "$data"
+    return
+  fi
+  adopt_finished_pack || leave_saves "cannot write in $out"
+  if restart_cluster && pack_restarted_job; then
+    outcome="step $packed_step, which was left on the nodes, is now packed"
+  elif ((is_changed)) && ! exists "$out/pack/"; then
+    leave_saves "$outcome, and the pack is missing"
   fi
   say "$outcome, so the job goes on from its last pack"
   forget_saves
@@ -556,11 +565,12 @@ export_all() {
 }
 
 run_allocation() {
-  has_unpacked_save=0
+  has_unpacked_save=0 old_data='' old_cluster=''
   claim_folder
   settle_pack
   ! exists "$left" || pack_what_was_left
   find_pack
+  [ "$data" != "$old_data" ] || data+=.${SLURM_RESTART_COUNT:-0}
   has_packed=0 nodelist=${SLURM_JOB_NODELIST:-its nodes}
   start_cluster
   if exists "$pack"; then unpack; else job=$(millrace submit "$case" --workers "$workers"); fi
@@ -570,6 +580,7 @@ run_allocation() {
     millrace extend "$job" "${extension[@]}" > /dev/null
   note_saves
   echo "$job" > "$MILLRACE_CLUSTER/job"
+  [ -z "$old_data" ] || { on_living_nodes rm -rf "$old_data" && rm -rf "$old_cluster"; }
   packed_at=$SECONDS
   began_at=$(number_in_status saved_step) || began_at=unknown
   follow_job

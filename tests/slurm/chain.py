@@ -119,6 +119,10 @@ def check_notices(folder):
     assert "Unable to create step" not in (folder / "log").read_text().rpartition("Made the")[2]
     run("scontrol", "update", "NodeName=n5", "State=RESUME")
     fourth = run_a_while(3, third)
+    run("scancel", "--full", "--signal=TERM", job)
+    wait_until(lambda: fact(job, "JobState") == "PENDING", 200)
+    assert not (out / "saves-on-nodes").exists()
+    fifth = run_a_while(4, fourth)
     before = sorted(out.glob("pack/*.data"))
     run("scancel", job)
     wait_until(lambda: fact(job, "JobState") not in ("RUNNING", "COMPLETING"))
@@ -126,7 +130,7 @@ def check_notices(folder):
     after = sorted(out.glob("pack/*.data"))
     assert len(after) == 4 and after != before
     assert not list(folder.glob(f"scratch-*/millrace-{job}"))
-    print(f"Notices at steps {first}, {second}, {third} and {fourth} each gave a pack")
+    print(f"Notices at steps {first}, {second}, {third}, {fourth} and {fifth} each gave a pack")
 
 
 def check_chain(folder, steps):

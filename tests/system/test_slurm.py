@@ -41,6 +41,7 @@ for node in $nodes; do
 done
 trap 'kill $(jobs -p); wait' TERM
 wait""",
+    "setsid": 'exec "${@:2}"',  # so that a test can signal all that the script has started
     "scontrol": """
 if [[ $1 == show ]]; then printf '%s\\n' $NODES; else echo "$*" >> "$STATE/requests"; fi""",
     "squeue": """
@@ -390,6 +391,26 @@ def test_a_job_goes_on_without_a_save_that_is_gone(allocation, case, tmp_path, l
         subprocess.run(["find", tmp_path / "scratch", "-type", "f", "-delete"], check=True)
     assert status_of(allocation(case(), tmp_path / "out")) == 0
     assert "cannot be read from these nodes" in (tmp_path / "log").read_text()
+
+
+@pytest.mark.parametrize("change", ["removed", "replaced"])
+def test_saves_give_way_only_to_a_pack_that_unpacks(allocation, case, tmp_path, change):
+    step, out = leave_a_save(allocation, case, tmp_path, "it is killed"), tmp_path / "out"
+    if change == "replaced":
+        assert status_of(allocation(case(), tmp_path / "other", SLURM_JOB_ID="8")) == 0
+        (tmp_path / "other" / "pack").rename(out / "pack")
+        assert status_of(allocation(case(), out)) == 0
+    else:
+        (out / "pack").mkdir()
+        for name in "part-1-of-1.index", "part-1-of-1.0.data":
+            (out / "pack" / name).touch()
+        assert status_of(allocation(case(), out)) == 2
+        shutil.rmtree(out / "pack")
+        folder, _, *rest = (out / "saves-on-nodes").read_text().splitlines(keepends=True)
+        (out / "saves-on-nodes").write_text("".join([folder, "a pack that has gone\n", *rest]))
+        script = allocation(case(), out)
+        assert end_with_a_notice(script, out, "cluster-7.2") >= step
+    assert not list(tmp_path.glob("scratch/*/millrace-*"))
 
 
 def test_a_copy_of_the_folder_leaves_the_originals_saves_alone(allocation, case, tmp_path):
