@@ -82,6 +82,9 @@ take_parts() {
 # One node's notice may be of its own shutdown, for which there is a spare.
 have_nodes_had_notice() { (($(count_of "$MILLRACE_CLUSTER"/notices/*) >= 2)); }
 
+# SIGTERM ends every etcd, and the election may outlast a command's patience.
+pause_on_notice() { millrace pause "$job" || millrace pause "$job" || millrace pause "$job" || true; }
+
 # A pre-emption may signal only the steps, and Slurm starts no new step in a job that it is ending.
 # So this one runs from the start. If there is no job yet, it leaves the rest to the script.
 await_notice() {
@@ -98,7 +101,7 @@ await_notice() {
   have_nodes_had_notice || { sleep 1 && have_nodes_had_notice; } || return 0
   [ -s "$MILLRACE_CLUSTER/job" ] || return 0
   job=$(< "$MILLRACE_CLUSTER/job")
-  millrace pause "$job" > /dev/null || true
+  pause_on_notice > /dev/null
   take_parts "$round" "$count" pack "$job" --out "$folder"
 }
 
@@ -585,7 +588,9 @@ run_allocation() {
   began_at=$(number_in_status saved_step) || began_at=unknown
   follow_job
 
-  ((status <= 3)) || millrace pause "$job" || true
+  if ((status > 3)) && ! millrace pause "$job" && { has_had "$end_notice" || have_nodes_had_notice; }; then
+    pause_on_notice
+  fi
   if write_last_pack; then
     echo "$task ${extension[*]}" > "$out/.extended" || true
     if ((status <= 3)); then

@@ -38,12 +38,6 @@ def test_a_heading_outlasts_many_remarks_that_mention_y_plus(draw):
     assert draw(f"y_plus,u_mean\n{remarks}15,11\n")[0]["Mean velocity"] == [11]
 
 
-def test_a_rows_name_is_never_drawn_as_its_height(draw):
-    text = '"y_plus" "u_mean" "uu"\n"1" 5 4.5 3\n"2" 15 11 \n"3" 30 13 5\n'
-    assert draw(text.replace(" ", "\t"))[0]["Mean velocity"] == [4.5, 11, 13]
-    assert "line 3 has 3 values, but there are 4" in draw(text, status=2)[1]
-
-
 def test_a_budget_is_that_of_k_only_if_the_files_name_says_so(draw):
     signed = "# y y+ dissip produc p-strain\n0.1 15 -0.125 0.25 0\n"
     positive = "% y/delta y^+ Production Viscous_Dissipation\n0.1 15 0.25 0.125\n"

@@ -53,11 +53,13 @@ esac""",
 }
 # It notes which task moves each part, and cannot pack part 2 while there is a file named `full`.
 # It does not begin to unpack or export while there is one named `slow`. While there is one named
-# `late`, only the first node's worker starts. With `stuck`, part 3 of a pack never ends.
+# `late`, only the first node's worker starts. With `stuck`, part 3 of a pack never ends. With
+# `no-COMMAND`, that command fails once.
 MILLRACE = f"""#!/bin/bash
 [[ $* != *--part* ]] || echo "$1 ${{*: -1}} $SLURM_PROCID" >> "$STATE/parts"
 [[ $1 != pack || ${{*: -1}} != 2/* || ! -e $STATE/full ]] || exit 1
 while [[ $1 == pack && ${{*: -1}} == 3/* && -e $STATE/stuck ]]; do sleep 0.1; done
+[[ ! -e $STATE/no-$1 ]] || {{ rm "$STATE/no-$1"; exit 1; }}
 echo "$1" >> "$STATE/commands"
 while [[ $1 =~ unpack|export && -e $STATE/slow ]]; do sleep 0.1; done
 while [[ $1 == worker && $SLURM_PROCID != 0 && -e $STATE/late ]]; do sleep 0.1; done
@@ -163,6 +165,15 @@ def test_sigterm_gives_a_pack_of_every_step_by_parts(allocation, case, tmp_path,
     assert read_summary(out / "results")["history"][-1]["from_step"] >= end - 3000
     moved = dict(line.split() for line in parts_moved(tmp_path, "unpack"))
     assert len(moved) == 3 and "1" not in moved.values()
+
+
+def test_a_pause_that_gives_up_during_the_notices_election_is_repeated(allocation, case, tmp_path):
+    script = allocation(case(**ENDLESS), tmp_path / "out")
+    shown = stepping_cluster(tmp_path / "out").status("1")["step"]
+    (tmp_path / "no-pause").touch()
+    script.terminate()
+    assert status_of(script) > 3
+    assert len(read_rows(tmp_path / "out" / "results")) >= shown
 
 
 def test_a_notice_at_any_moment_ends_nothing(allocation, case, tmp_path):
@@ -310,10 +321,9 @@ def test_a_folder_under_a_second_mount_is_in_use_all_the_same(allocation, case, 
 
 
 def test_a_hung_node_does_not_cost_the_requeue_of_a_cut_export(allocation, case, tmp_path):
-    for name in "slow", "commands":
+    for name in "slow", "commands", "no-status":  # or the job might seem to begin at its end
         (tmp_path / name).touch()
-    script = allocation(case(), tmp_path / "out", "2h", "--steps", "2000",
-                        HUNG="2", HUNG_IN="end_processes")
+    script = allocation(case(), tmp_path / "out", HUNG="2", HUNG_IN="end_processes")
     wait_until(lambda: "export" in (tmp_path / "commands").read_text())
     script.send_signal(signal.SIGUSR1)
     assert status_of(script) > 3

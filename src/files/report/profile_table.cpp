@@ -106,24 +106,16 @@ struct Heading {
   std::string_view separators;
   // Once the heading is chosen, one for each name. Those that are not drawn have no name.
   std::vector<ColumnName> columns;
-  std::optional<bool> has_row_names;  // likewise, as the first row shows
 
+  // A row may be separated in another way than its heading, which is often a comment.
   std::optional<Fields> split(std::string_view row) const {
-    if (has_row_names != false)
-      if (auto values = after_name(row); values || has_row_names) return values;
-    // A row may be separated in another way than its heading, which is often a comment.
     if (Fields fields = fields_of(row, separators); fields.size() == names.size()) return fields;
     for (const std::string_view other : kSeparators)
       if (Fields fields = fields_of(row, other); fields.size() == names.size()) return fields;
-    return std::nullopt;
-  }
-
-  // R puts each row's name first, in quotes, and gives that column no heading. It quotes no number.
-  // A first row that ends with a separator may as well have no name.
-  std::optional<Fields> after_name(std::string_view row) const {
+    // R puts each row's name first, in quotes, and gives that column no heading. It quotes no
+    // number, and ends no row with a separator.
     const Fields fields = fields_of(row, separators);
-    if (!row.starts_with('"') || fields.size() != names.size() + 1 ||
-        (fields.back().empty() && !has_row_names))
+    if (!row.starts_with('"') || fields.size() != names.size() + 1 || fields.back().empty())
       return std::nullopt;
     Fields values(fields.begin() + 1, fields.end());
     const auto is_quoted_number = [&](std::string_view value) {
@@ -171,7 +163,6 @@ Heading heading_for(std::string_view row, const std::vector<Heading>& headings, 
                                   [&](const Heading& each) { return each.split(row).has_value(); });
   if (found == headings.rend()) refuse_unnamed(row, path);
   Heading heading = *found;
-  heading.has_row_names = found->after_name(row).has_value();
   std::vector<ColumnName>& columns = heading.columns;
   for (const std::string_view name : heading.names)
     columns.push_back(column_headed(name, path.filename().string()).value_or(ColumnName{}));
@@ -197,8 +188,7 @@ void add_row(std::string_view row, const Heading& heading, const std::string& pl
   const std::optional<Fields> fields = heading.split(row);
   if (!fields)
     fail<BadInput>("{} has {} values, but there are {} columns", place,
-                   fields_of(row, heading.separators).size(),
-                   heading.names.size() + (heading.has_row_names == true ? 1 : 0));
+                   fields_of(row, heading.separators).size(), heading.names.size());
   std::map<std::string_view, double> values;
   for (std::size_t column = 0; column < fields->size(); ++column) {
     const std::string& name = heading.columns[column].name;
