@@ -41,6 +41,7 @@ for node in $nodes; do
 done
 trap 'kill $(jobs -p); wait' TERM
 wait""",
+    "setsid": 'exec "${@:2}"',  # so that a test can signal all that the script has started
     "scontrol": """
 if [[ $1 == show ]]; then printf '%s\\n' $NODES; else echo "$*" >> "$STATE/requests"; fi""",
     "squeue": """
@@ -52,11 +53,13 @@ esac""",
 }
 # It notes which task moves each part, and cannot pack part 2 while there is a file named `full`.
 # It does not begin to unpack or export while there is one named `slow`. While there is one named
-# `late`, only the first node's worker starts. With `stuck`, part 3 of a pack never ends.
+# `late`, only the first node's worker starts. With `stuck`, part 3 of a pack never ends. With
+# `no-COMMAND`, that command fails once.
 MILLRACE = f"""#!/bin/bash
 [[ $* != *--part* ]] || echo "$1 ${{*: -1}} $SLURM_PROCID" >> "$STATE/parts"
 [[ $1 != pack || ${{*: -1}} != 2/* || ! -e $STATE/full ]] || exit 1
 while [[ $1 == pack && ${{*: -1}} == 3/* && -e $STATE/stuck ]]; do sleep 0.1; done
+[[ ! -e $STATE/no-$1 ]] || {{ rm "$STATE/no-$1"; exit 1; }}
 echo "$1" >> "$STATE/commands"
 while [[ $1 =~ unpack|export && -e $STATE/slow ]]; do sleep 0.1; done
 while [[ $1 == worker && $SLURM_PROCID != 0 && -e $STATE/late ]]; do sleep 0.1; done
@@ -162,6 +165,15 @@ def test_sigterm_gives_a_pack_of_every_step_by_parts(allocation, case, tmp_path,
     assert read_summary(out / "results")["history"][-1]["from_step"] >= end - 3000
     moved = dict(line.split() for line in parts_moved(tmp_path, "unpack"))
     assert len(moved) == 3 and "1" not in moved.values()
+
+
+def test_a_pause_that_gives_up_during_the_notices_election_is_repeated(allocation, case, tmp_path):
+    script = allocation(case(**ENDLESS), tmp_path / "out")
+    shown = stepping_cluster(tmp_path / "out").status("1")["step"]
+    (tmp_path / "no-pause").touch()
+    script.terminate()
+    assert status_of(script) > 3
+    assert len(read_rows(tmp_path / "out" / "results")) >= shown
 
 
 def test_a_notice_at_any_moment_ends_nothing(allocation, case, tmp_path):
@@ -309,10 +321,9 @@ def test_a_folder_under_a_second_mount_is_in_use_all_the_same(allocation, case, 
 
 
 def test_a_hung_node_does_not_cost_the_requeue_of_a_cut_export(allocation, case, tmp_path):
-    for name in "slow", "commands":
+    for name in "slow", "commands", "no-status":  # or the job might seem to begin at its end
         (tmp_path / name).touch()
-    script = allocation(case(), tmp_path / "out", "2h", "--steps", "2000",
-                        HUNG="2", HUNG_IN="end_processes")
+    script = allocation(case(), tmp_path / "out", HUNG="2", HUNG_IN="end_processes")
     wait_until(lambda: "export" in (tmp_path / "commands").read_text())
     script.send_signal(signal.SIGUSR1)
     assert status_of(script) > 3
@@ -390,6 +401,26 @@ def test_a_job_goes_on_without_a_save_that_is_gone(allocation, case, tmp_path, l
         subprocess.run(["find", tmp_path / "scratch", "-type", "f", "-delete"], check=True)
     assert status_of(allocation(case(), tmp_path / "out")) == 0
     assert "cannot be read from these nodes" in (tmp_path / "log").read_text()
+
+
+@pytest.mark.parametrize("change", ["removed", "replaced"])
+def test_saves_give_way_only_to_a_pack_that_unpacks(allocation, case, tmp_path, change):
+    step, out = leave_a_save(allocation, case, tmp_path, "it is killed"), tmp_path / "out"
+    if change == "replaced":
+        assert status_of(allocation(case(), tmp_path / "other", SLURM_JOB_ID="8")) == 0
+        (tmp_path / "other" / "pack").rename(out / "pack")
+        assert status_of(allocation(case(), out)) == 0
+    else:
+        (out / "pack").mkdir()
+        for name in "part-1-of-1.index", "part-1-of-1.0.data":
+            (out / "pack" / name).touch()
+        assert status_of(allocation(case(), out)) == 2
+        shutil.rmtree(out / "pack")
+        folder, _, *rest = (out / "saves-on-nodes").read_text().splitlines(keepends=True)
+        (out / "saves-on-nodes").write_text("".join([folder, "a pack that has gone\n", *rest]))
+        script = allocation(case(), out)
+        assert end_with_a_notice(script, out, "cluster-7.2") >= step
+    assert not list(tmp_path.glob("scratch/*/millrace-*"))
 
 
 def test_a_copy_of_the_folder_leaves_the_originals_saves_alone(allocation, case, tmp_path):
