@@ -27,12 +27,14 @@ void to_json(Json& json, const KeyRing& value) {
           {"cluster", value.cluster},
           {"retired", value.retired}};
   if (!value.left_out.empty()) json["left_out"] = value.left_out;
+  if (value.admitted) json["admitted"] = *value.admitted;
 }
 
 void from_json(const Json& json, KeyRing& value) {
   if (json.at("format") != kRingFormat) throw BadInput("node.key was written by a newer millrace");
   value = {json.at("stage"), json.at("secrets"), json.at("cluster"), json.at("retired")};
   read_member(json, "left_out", value.left_out);
+  read_member(json, "admitted", value.admitted);
   const Index newest = value.newest_generation();
   if (value.stage < 0 || std::ssize(value.secrets) != newest - value.oldest_generation() + 1)
     throw BadInput("node.key is damaged; copy it from another node");
@@ -83,7 +85,10 @@ bool KeyRing::leaves_out(const std::string& node) const {
 KeyRing KeyRing::next() const {
   KeyRing later = *this;
   ++later.stage;
-  if (later.is_settled()) later.left_out.clear();
+  if (later.is_settled()) {
+    later.left_out.clear();
+    later.admitted.reset();
+  }
   if (is_settled()) later.secrets.push_back(to_hex(random_bytes(32)));
   if (later.oldest_generation() > oldest_generation()) {
     later.retired.push_back(secret_for_records(secrets.front()));

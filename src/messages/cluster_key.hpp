@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,8 @@ struct KeyRing {
   // The nodes that must not get the new key, until the ring is settled. Names are only ever
   // appended, so that a ring with more of them is the later.
   std::vector<std::string> left_out;
+  // Likewise, digests of the workers that the administrator meant to get it. 0.4.0 kept none.
+  std::optional<std::vector<std::uint64_t>> admitted;
 
   // From the text of a node.key, which is key 0 alone until that is first replaced.
   static KeyRing parse(const std::string& text);

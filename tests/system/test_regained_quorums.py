@@ -20,10 +20,10 @@ def record(nodes, name):
     return json.loads((nodes.data(name) / "disk.json").read_text())
 
 
-def wait_until_all_pass(nodes, key, margin, beyond=None):
+def wait_until_all_pass(nodes, key, margin, beyond=None, without=()):
     beyond = beyond or max(record(nodes, name)[key] for name in nodes.coordinators)
     wait_until(lambda: all(record(nodes, name)[key] > beyond + margin
-                           for name in nodes.coordinators))
+                           for name in nodes.coordinators if name not in without))
 
 
 def etcds_of(nodes):

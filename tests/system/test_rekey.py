@@ -214,7 +214,6 @@ def test_a_wrong_key_on_one_coordinator_is_named_and_spreads_to_no_other(machine
         assert right["secrets"][0] not in str(peer.post("/peer/ring", body))
 
 
-@pytest.mark.xfail(strict=True, reason="node.key is all that a worker shows, so its name is free")
 def test_a_worker_that_is_left_out_cannot_fetch_the_key_under_another_name(machines):
     machines.crash("c", "d")
     machines.await_nodes()
@@ -222,4 +221,29 @@ def test_a_worker_that_is_left_out_cannot_fetch_the_key_under_another_name(machi
     shutil.rmtree(machines.root / "c")
     shutil.copytree(machines.root / "d", machines.root / "c", ignore=shutil.ignore_patterns("data"))
     machines.start("c")
-    assert holds_for(60, lambda: machines.stage("c") == 0)
+
+    def is_named():
+        answer = Api.leader(machines.cluster).post("/v1/rekey", {})[1]
+        assert machines.stage("c") == 0
+        return "joined since" in answer.get("awaited", {}).get("c", "")
+
+    wait_until(is_named)
+    machines.crash(*COORDINATORS)
+    machines.start(*COORDINATORS)
+    machines.await_nodes()
+    wait_until(is_named)
+    assert holds_for(3, lambda: machines.stage("c") == 0)
+
+    machines.cluster.command("cluster", "rekey", "--without-absent")  # so it is a machine of ours
+    assert machines.stage("c") == machines.stage("a") and machines.stage("d") == 0
+
+
+def test_a_worker_that_joins_with_the_new_key_holds_nothing_up(machines):
+    machines.crash("c")
+    Api.leader(machines.cluster).post("/v1/rekey", {"generation": 1})
+    wait_until(lambda: machines.stage("a") == 1)
+    shutil.rmtree(machines.root / "c" / "data")
+    shutil.copy(machines.key("a"), machines.key("c"))
+    machines.start("c")
+    wait_until(lambda: min(map(machines.stage, COORDINATORS)) == 4)
+    assert machines.stage("c") == 3

@@ -16,6 +16,8 @@ from nodes import Nodes
 from test_moved_coordinators import move
 from test_regained_quorums import record, wait_until_all_pass
 
+SEEDS = range(int(os.environ.get("MILLRACE_RECOVERY_SEEDS", 0))) or [0, 2, 17]
+
 
 def draw(seed, names):
     """What has become of each coordinator's disk, which have moved, and how they are started."""
@@ -27,14 +29,16 @@ def draw(seed, names):
         disks = ["sole survivor"] + ["empty"] * (len(names) - 1)
     starts = chance.sample([*names, "worker-1"], len(names) + 1)
     starts += chance.sample(names, chance.choice([0, 1, 2]))  # these are killed first
-    return {"disks": dict(zip(chance.sample(names, len(names)), disks)),
+    plan = {"disks": dict(zip(chance.sample(names, len(names)), disks)),
             "backups have run": "backup" in disks and chance.random() < 0.5,
             "moved": chance.sample(names, len(names) - chance.choice([0, 0, 1, 2, len(names)])),
             "starts": [(name, chance.choice([0, 0, 0.3, 2, 7]) * chance.uniform(0.7, 1))
                        for name in starts]}
+    intact = [name for name, disk in plan["disks"].items() if disk in ("own", "copy")]
+    return plan | {"lagging": intact[1:1 + chance.randint(0, len(names) // 2)]}
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("MILLRACE_RECOVERY_SEEDS", 3))))
+@pytest.mark.parametrize("seed", SEEDS)
 def test_the_coordinators_recover(start_cluster, case, tmp_path, seed):
     cluster = start_cluster(workers=1, coordinators=5 if seed % 2 else 3)
     with Nodes(cluster) as nodes:
@@ -47,9 +51,11 @@ def test_the_coordinators_recover(start_cluster, case, tmp_path, seed):
             for name in names:
                 shutil.copytree(nodes.data(name), tmp_path / "backup" / name)
             nodes.start(*names)
+            wait_until_all_pass(nodes, "vouched_age", 0)
+        nodes.kill(*plan["lagging"])
         job = cluster.submit(case())
         rows = cluster.watch(job)
-        wait_until_all_pass(nodes, "vouched_age", 2)
+        wait_until_all_pass(nodes, "vouched_age", 2, without=plan["lagging"])
         nodes.kill(*names, *nodes.workers)
 
         newest = max(record(nodes, name)["age"] for name in names)

@@ -43,7 +43,6 @@ def test_events_that_were_shown_outlast_the_leader(start_cluster, case):
     assert shown and cluster.json("logs", job)["events"][:len(shown)] == shown
 
 
-@pytest.mark.xfail(strict=True, reason="events that nobody asks for are stored seconds late")
 def test_events_that_nobody_has_seen_outlast_the_leader(start_cluster, case):
     cluster = start_cluster(1)
     leader = cluster.nodes(leader=True)[0]

@@ -57,13 +57,16 @@ void rekey(Client& client, bool without_absent) {
   for (const std::string& name : left_out)
     if (std::ranges::count(absent, name) == 0) absent.push_back(name);
   double moved_at = monotonic_seconds();
+  bool is_first = true;
   while (progress.at("generation") < wanted || !progress.at("settled")) {
     if (monotonic_seconds() - moved_at > kLongestStandstillSeconds &&
         !progress.at("awaited").empty())
       give_up(progress.at("awaited"));
     std::this_thread::sleep_for(kPollInterval);
     const Json before = std::exchange(
-        progress, client.post("/v1/rekey", {{"generation", wanted}, {"without", absent}}));
+        progress, client.post("/v1/rekey", {{"generation", wanted},
+                                            {"without", absent},
+                                            {"admit", std::exchange(is_first, false)}}));
     if (before.at("answers") != progress.at("answers")) moved_at = monotonic_seconds();
   }
   fmt::print(

@@ -101,6 +101,7 @@ void run_coordinator(const CoordinatorOptions& options) {
       election.poll(std::bind_front(&WorkerLinks::send, &links));
       links.poll();
       peers.set(&Greeting::workers, links.heard());
+      peers.set(&Greeting::linked_workers, links.linked());
       peers.set(&Greeting::descriptor_limit, descriptor_limit());
       peers.set(&Greeting::backlog, links.backlog());
     } while (!stop_signals.arrive_within(peers.own().ready ? 100ms : 20ms));

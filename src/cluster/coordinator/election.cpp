@@ -13,6 +13,8 @@ constexpr double kAbandonedSeconds = 1;
 constexpr double kStuckSeconds = 6;
 // For which the leader must seem cut off from the workers.
 constexpr double kStrandedSeconds = 6;
+// From only a few of them. The rest compute meanwhile, so there is less hurry.
+constexpr double kPartlyStrandedSeconds = 15;
 constexpr double kRescueGapSeconds = 60;
 
 // To follow a reason why there is no quorum. Empty if all the others answer.
@@ -75,7 +77,12 @@ bool Election::should_rescue(const Greeting& leader, double now) {
   // While thousands start, a new leader may lag behind the others without being cut off.
   const bool hears_ever_more = leader.listening && leader.workers > most_listened_to_;
   most_listened_to_ = leader.listening ? std::max(most_listened_to_, leader.workers) : 0;
-  if (hears_ever_more || !own.hears_workers_that_miss(leader))
+  if (!own.reaches_more_workers_than(leader) || leader.linked_workers > leaders_links_)
+    outreached_since_ = now;
+  leaders_links_ = leader.linked_workers.value_or(0);
+  const bool misses_some =
+      now - outreached_since_ >= (kPartlyStrandedSeconds - kStrandedSeconds) * slowness_;
+  if (hears_ever_more || !(misses_some || own.hears_workers_that_miss(leader)))
     rescue_at_ = std::max(rescue_at_, now + kStrandedSeconds * slowness_);
   if (now < rescue_at_) return false;
   spdlog::warn("{} workers cannot hear the leader, and can reach this coordinator", own.workers);

@@ -51,6 +51,8 @@ class Election {
   std::optional<double> quorum_since_;
   double rescue_at_ = 0;
   Index most_listened_to_ = 0;  // workers, by a leader that is still listening
+  Index leaders_links_ = 0;
+  double outreached_since_ = 0;  // the leader has had fewer links to workers, and gained none
   double relieve_at_ = 0;
   bool has_claimed_ = false;
   std::vector<std::shared_ptr<Leadership>> past_;  // until their last users have left

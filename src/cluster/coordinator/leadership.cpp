@@ -146,9 +146,10 @@ Seconds Leadership::commit() {
   return Seconds(kTickSeconds);
 }
 
-bool Leadership::on_summary(const Summary& summary) {
+bool Leadership::on_summary(const Summary& summary, const RevokedTokens& noted) {
   const std::lock_guard lock(mutex_);
   const bool suffices = leader_->on_summary(monotonic_seconds(), summary);
+  if (!noted.empty()) store_.hear_revoked(noted, leader_->is_refuted());
   decider_.wake();
   return suffices;
 }

@@ -36,7 +36,8 @@ class Leadership {
   // Ends the term and waits for its threads.
   void stop();
 
-  bool on_summary(const Summary& summary);  // as Leader's
+  // As Leader's. A worker's first comes with the tokens that it has noted.
+  bool on_summary(const Summary& summary, const RevokedTokens& noted = {});
   void on_crash(const NodeName& worker);
 
   // Throws Unavailable if the term ends first; the request may then have taken effect.

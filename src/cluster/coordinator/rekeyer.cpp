@@ -17,11 +17,29 @@ constexpr Seconds kPatience{10};
 // Between stages, calls that are under way can end, and workers can tell their solvers.
 constexpr Seconds kRest{1};
 
-void tell_worker(const NodeName& name, const Address& address, const KeyRing& ring,
-                 const std::stop_token& stop) {
+std::uint64_t digest_of_machine(const leader::WorkerEntry& worker) {
+  const std::string text =
+      fmt::format("{} {} {}", worker.address.host, worker.disk_id, worker.name);
+  return std::stoull(digest_of(text).substr(0, 16), nullptr, 16);
+}
+
+std::vector<leader::WorkerEntry> workers_of(const Leadership& leadership) {
+  return leadership.view([](const Leader& leader) { return leader.list_workers({}).entries; });
+}
+
+std::set<std::uint64_t> listed_machines(const Election& election) {
+  const auto leadership = election.leadership();
+  if (!leadership) fail<Unavailable>("this coordinator no longer leads");
+  std::set<std::uint64_t> digests;
+  for (const auto& worker : workers_of(*leadership)) digests.insert(digest_of_machine(worker));
+  return digests;
+}
+
+// It must prove that it has a key of the `first` generation, or failing that, down to the `last`.
+void tell_worker(const NodeName& name, const Address& address, const KeyRing& ring, Index first,
+                 Index last, const std::stop_token& stop) {
   using namespace storage;
-  // One that has only just joined may be several stages behind, so the older key is tried too.
-  for (Index generation = ring.generation();; --generation) {
+  for (Index generation = first;; --generation) {
     try {
       const TlsKey key = derive_key(ring, generation, kNodeIdentity);
       BlockingLink link = BlockingLink::connect(address, key, kPatience, stop);
@@ -29,7 +47,7 @@ void tell_worker(const NodeName& name, const Address& address, const KeyRing& ri
       await_reply(link);
       return;
     } catch (const LinkError&) {
-      if (generation == ring.oldest_generation()) throw;
+      if (generation == last) throw;
     }
   }
 }
@@ -58,12 +76,16 @@ Rekeyer::Rekeyer(const Site& site, const Election& election, const Peers& peers)
 
 Rekeyer::~Rekeyer() { stop_.request_stop(); }
 
-void Rekeyer::ask(Index generation, std::set<NodeName> without) {
+void Rekeyer::ask(Index generation, std::set<NodeName> without, bool admits) {
   const std::lock_guard lock(mutex_);
   const KeyRing ring = site_.key.ring();
   if (generation > ring.newest_generation() + 1)
     fail<BadInput>("the next generation of node.key is {}", ring.newest_generation() + 1);
   if (ring.is_settled() && generation <= ring.generation()) return;
+  if (!admitted_)
+    admitted_ = ring.admitted ? std::set(ring.admitted->begin(), ring.admitted->end())
+                              : listed_machines(election_);
+  if (admits) admitted_->merge(listed_machines(election_));
   wanted_ = std::max(wanted_, generation);
   without_ = std::move(without);
   without_.erase(site_.own.name);
@@ -71,7 +93,7 @@ void Rekeyer::ask(Index generation, std::set<NodeName> without) {
 
 HttpResponse Rekeyer::answer_peer(const IncomingRequest& request) const {
   const Json body = json_body(request);
-  const KeyRing own = with_those_left_out(site_.key.ring());
+  const KeyRing own = with_orders(site_.key.ring());
   if (own.leaves_out(body.at("from"))) fail<Refused>("the caller is left out of the new node.key");
   if (body.contains("challenge"))
     return json_response(proofs_of(own, site_.own.name, body.at("challenge")));
@@ -103,10 +125,11 @@ Seconds Rekeyer::advance() {
       !leadership || (ring.is_settled() && ring.generation() >= wanted_)) {
     wanted_ = 0;
     without_.clear();
+    admitted_.reset();
     awaited_.clear();
     return kRest;
   }
-  if (const KeyRing fuller = with_those_left_out(ring); !ring.is_settled() && fuller != ring)
+  if (const KeyRing fuller = with_orders(ring); !ring.is_settled() && fuller != ring)
     return store(fuller) ? Seconds(0) : kRest;
   // Records that are old, or may be, need not list every worker.
   if (leadership->await_workers() || leadership->complaint()) return kRest;
@@ -118,7 +141,7 @@ Seconds Rekeyer::advance() {
       return kRest;
   }
   leadership->confirm();
-  const KeyRing next = ring.is_settled() ? with_those_left_out(ring.next()) : ring.next();
+  const KeyRing next = ring.is_settled() ? with_orders(ring.next()) : ring.next();
   if (!store(next)) return kRest;
   spdlog::info("node.key is at stage {}", next.stage);
   return Seconds(0);
@@ -133,10 +156,15 @@ bool Rekeyer::store(const KeyRing& ring) try {
   return false;
 }
 
-KeyRing Rekeyer::with_those_left_out(KeyRing ring) const {
+KeyRing Rekeyer::with_orders(KeyRing ring) const {
   const std::lock_guard lock(mutex_);
   const std::set named(ring.left_out.begin(), ring.left_out.end());
   std::ranges::set_difference(without_, named, std::back_inserter(ring.left_out));
+  if (admitted_) {
+    auto& all = ring.admitted ? *ring.admitted : ring.admitted.emplace();
+    std::ranges::set_difference(*admitted_, std::set(all.begin(), all.end()),
+                                std::back_inserter(all));
+  }
   return ring;
 }
 
@@ -173,7 +201,7 @@ void Rekeyer::tell_coordinator(const CoordinatorSettings& other, const KeyRing& 
 Rekeyer::Obstacles Rekeyer::tell_coordinators(const KeyRing& ring) {
   Obstacles obstacles;
   for (const CoordinatorSettings& other : site_.others()) {
-    if (with_those_left_out(ring).leaves_out(other.name)) continue;
+    if (with_orders(ring).leaves_out(other.name)) continue;
     try {
       tell_coordinator(other, ring);
     } catch (const std::exception& error) {
@@ -185,28 +213,38 @@ Rekeyer::Obstacles Rekeyer::tell_coordinators(const KeyRing& ring) {
 
 Rekeyer::Obstacles Rekeyer::tell_workers(const KeyRing& ring, const Leadership& leadership) {
   if (std::exchange(told_of_, ring) != ring) told_.clear();
-  const Json workers = leadership.view(std::mem_fn(&Leader::workers));
+  const auto workers = workers_of(leadership);
   KeyRing for_workers = ring;
   for_workers.left_out.clear();
+  for_workers.admitted.reset();
   Obstacles obstacles;
   for_each_in_lanes(0, std::ssize(workers), kWorkersAtOnce, [&](Index place) {
-    const Json& worker = workers[place];
-    const NodeName name = worker.at("name");
-    const std::pair<Address, Index> process{worker.at("address"), worker.at("pid")};
+    const leader::WorkerEntry& worker = workers[place];
+    const NodeName& name = worker.name;
+    const std::pair process{worker.address, worker.pid};
+    const bool is_admitted =
+        !ring.admitted || std::ranges::count(*ring.admitted, digest_of_machine(worker)) > 0;
     std::unique_lock lock(mutex_);
     if (ring.leaves_out(name) || without_.contains(name)) return;
     if (told_.contains(name) && told_.at(name) == process) return;
     lock.unlock();
     try {
-      if (worker.at("state") == "down") fail("it is down");
-      tell_worker(name, process.first, for_workers, stop_.get_token());
+      if (worker.state == "down") fail("it is down");
+      // One that has only just returned may be several stages behind.
+      tell_worker(name, worker.address, for_workers,
+                  is_admitted ? ring.generation() : ring.newest_generation(),
+                  is_admitted ? ring.oldest_generation() : ring.newest_generation(),
+                  stop_.get_token());
       std::this_thread::sleep_for(kRestAfterAWorker);
       lock.lock();
       told_[name] = process;
       ++answers_;
     } catch (const std::runtime_error& error) {
       lock.lock();
-      obstacles[name] = error.what();
+      obstacles[name] = is_admitted || worker.state == "down"
+                            ? error.what()
+                            : "it has joined since the change began, and gets the new key only if "
+                              "this is run again, so check that it is yours";
     }
   });
   return obstacles;

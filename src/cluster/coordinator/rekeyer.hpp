@@ -5,6 +5,9 @@
 //
 // No coordinator can ask for a ring. It is sent one, once it has proved that it holds one of that
 // ring's keys, and it takes none that lacks all of its own.
+//
+// Whoever has the old key can join as a worker. So the new one goes only to the workers that were
+// listed when it was asked for, on the same host and disk, and to those that have it already.
 #pragma once
 
 #include <set>
@@ -25,7 +28,8 @@ class Rekeyer {
 
   // Has keys replaced until the cluster has one of that generation. The nodes in `without` are not
   // waited for, and get no new key.
-  void ask(Index generation, std::set<NodeName> without);
+  // If it `admits`, the workers that have joined during an unfinished change get one too.
+  void ask(Index generation, std::set<NodeName> without, bool admits = false);
   // At kRingPath.
   HttpResponse answer_peer(const IncomingRequest& request) const;
   // As in docs/development/http-api.md.
@@ -36,7 +40,8 @@ class Rekeyer {
 
   Seconds advance();
   bool store(const KeyRing& ring);
-  KeyRing with_those_left_out(KeyRing ring) const;
+  // With the nodes that are left out or admitted.
+  KeyRing with_orders(KeyRing ring) const;
   void spread();
   void tell_coordinator(const CoordinatorSettings& other, const KeyRing& ring);
   Obstacles tell_coordinators(const KeyRing& ring);
@@ -56,6 +61,7 @@ class Rekeyer {
   mutable std::mutex mutex_;
   Index wanted_ = 0;
   std::set<NodeName> without_;
+  std::optional<std::set<std::uint64_t>> admitted_;
   Obstacles awaited_;
   Index answers_ = 0;
 

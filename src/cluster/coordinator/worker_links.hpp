@@ -19,6 +19,8 @@ class WorkerLinks {
   void poll();
   // About how many workers it has heard lately, directly or by relays.
   Index heard() const { return heard_before_; }
+  // Each worker keeps a link to every coordinator that it can reach.
+  Index linked() const { return linked_; }
   // How long one waits to be read, in seconds.
   double backlog() const { return backlog_.seconds(); }
 
@@ -48,6 +50,7 @@ class WorkerLinks {
   bool closing_ = false;
   std::atomic<Index> period_ = 0;
   std::atomic<Index> heard_now_ = 0;
+  std::atomic<Index> linked_ = 0;
   Index heard_before_ = 0;
   std::atomic<double> heartbeat_seconds_ = kHeartbeatSeconds;  // as it last asked, if it leads
   SecondOpinion second_opinion_;

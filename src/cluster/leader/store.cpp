@@ -201,8 +201,10 @@ bool BatchWriter::write(const JobId& id, Batch& batch) {
 
   if (after.spec != before.spec) batch.files[key(kSpecPrefix, id)] = pack(*after.spec);
   if (after.attempt != before.attempt) batch.files[key(kAttemptPrefix, id)] = pack(*after.attempt);
-  if (job->events_due <= cluster_.now) {
-    batch.files[key(kEventsPrefix, id)] = pack(job->events);
+  const auto changes =
+      whole ? events_of_change(cluster_, before, after, logged) : std::vector<Event>();
+  if (job->events_due <= cluster_.now || (!changes.empty() && !job->is_rebuild())) {
+    batch.files[key(kEventsPrefix, id)] = pack(with_changes(job->events, changes));
     job->events_due = std::numeric_limits<double>::infinity();
   }
   if (after.progress != before.progress)
@@ -212,10 +214,10 @@ bool BatchWriter::write(const JobId& id, Batch& batch) {
   if (whole)
     for (const DatasetId& dataset : std::exchange(job->new_datasets, {})) write(dataset, batch);
 
-  effects_.emplace_back([this, job, before, after, logged] {
+  effects_.emplace_back([this, job, before, after, logged, changes] {
     job->durable = after;
     job->log.on_durable(logged, after.first_row().step);
-    tell_changes(cluster_, *job, before);
+    tell_changes(cluster_, *job, changes);
     on_durable(cluster_, *job, before);
     commit_ready_save(cluster_, *job);
   });

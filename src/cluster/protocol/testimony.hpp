@@ -4,6 +4,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "base/json_fwd.hpp"
 #include "base/numbers.hpp"
@@ -28,10 +29,15 @@ struct Mark {
 // Of each coordinator's disk, by name. coordinator/store/peers.hpp says what an age is.
 using DiskAges = std::map<std::string, Index>;
 
+// The first bits of the digests of tokens that have been removed or replaced, the oldest first.
+using RevokedTokens = std::vector<Index>;
+inline constexpr std::size_t kRevokedTokensNoted = 8;
+
 struct Testimony {
   Mark mark;  // the latest that any orders rested on
   DiskAges ages;
-  bool is_lost = false;  // the disk has had one, which is damaged or gone
+  bool is_lost = false;   // the disk has had one, which is damaged or gone
+  RevokedTokens revoked;  // the latest
 };
 
 MILLRACE_HAS_JSON(Mark);

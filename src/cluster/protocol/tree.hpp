@@ -72,7 +72,8 @@ struct Common {
   Index era = 0;  // of clients' rights
   bool jobs_run = false;
   DiskAges ages;
-  double backlog = 0;  // seconds for which the leader now takes to get to a summary
+  double backlog = 0;     // seconds for which the leader now takes to get to a summary
+  RevokedTokens revoked;  // the latest
 
   // Whether it should not wait for the answer to a heartbeat.
   bool is_news_after(const Common& before) const {

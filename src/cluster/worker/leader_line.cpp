@@ -83,10 +83,12 @@ void LeaderLine::send(Heartbeat heartbeat) {
   if (leader_ == nullptr && heartbeat.ranks.empty()) require_same_protocol();
   searches_ = leader_ == nullptr ? searches_ + 1 : 0;
   heartbeat.testimony = witness_.testimony();
-  if (leader_ == nullptr)
+  if (leader_ == nullptr) {
     heartbeat.receipts = witness_.receipts();
-  else
+  } else {
     heartbeat.testimony->ages.clear();
+    heartbeat.testimony->revoked.clear();
+  }
   for (Coordinator& coordinator : coordinators_)
     if (!coordinator.link && now >= coordinator.standby_at) connect(coordinator);
   if (node_.parent())
@@ -233,7 +235,7 @@ void LeaderLine::on_bulletin(Bulletin bulletin) {
   if (!orders) return;
   ordered_at_ = now;
   backlog_ = node_.common().backlog;
-  witness_.note(orders->mark, node_.common().ages);
+  witness_.note(orders->mark, node_.common().ages, node_.common().revoked);
   links_.tend(now);  // those below should not wait while it starts a solver
   on_orders_(*orders, std::exchange(is_fresh_, false));
 }

@@ -62,18 +62,18 @@ Witness::Witness(Path file, const ClusterKey& key)
       receipts_(read_receipts(receipts_beside(file_), cluster_)),
       writer_(std::bind_front(&Witness::keep_writing, this)) {}
 
-void Witness::note(const Mark& mark, const DiskAges& ages) {
+void Witness::note(const Mark& mark, const DiskAges& ages, const RevokedTokens& revoked) {
   const std::lock_guard lock(mutex_);
   if (mark < latest_.mark) return;
   const bool was_stored = latest_.mark == stored_.mark;
-  latest_ = {mark, ages};
+  latest_ = {.mark = mark, .ages = ages, .revoked = revoked};
   if (is_urgent() || (was_stored && mark != stored_.mark)) changed_.notify_one();
 }
 
 // A backup is made between two terms, so a new term's first mark is what shows it to be old. And
 // with no ages a worker is no witness at all, though a new cluster's first orders have no mark.
 bool Witness::is_urgent() const {
-  return latest_.mark.author != stored_.mark.author ||
+  return latest_.mark.author != stored_.mark.author || latest_.revoked != stored_.revoked ||
          (stored_.ages.empty() && !latest_.ages.empty());
 }
 

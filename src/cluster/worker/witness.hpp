@@ -22,8 +22,9 @@ class Witness {
   Witness(Path file, const ClusterKey& key);
 
   const Testimony& testimony() const { return latest_; }
-  // The disk has it within a few seconds, or at once if it is the first, or a new term's first.
-  void note(const Mark& mark, const DiskAges& ages);
+  // The disk has it within a few seconds, or at once if it is the first, a new term's first, or
+  // has another token.
+  void note(const Mark& mark, const DiskAges& ages, const RevokedTokens& revoked = {});
   // Calls `act`, from another thread, once the disk has all that was noted. So a worker that has
   // deleted a save remembers why, even after a power cut.
   void when_durable(std::function<void()> act);

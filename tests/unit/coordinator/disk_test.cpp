@@ -32,6 +32,13 @@ TEST(Disk, ACopyOfAFolderThatHasNoStampIsKnownAndStaysSo) { expect_a_copy_to_be_
 
 TEST(Disk, SoIsOneThatIsPutBackBesideItsStamp) { expect_a_copy_to_be_known(true); }
 
+TEST(Disk, OfTwoNewerDisksThatAreNoMajorityTheLatestPrevails) {
+  const DiskRecord lagging{.age = 50, .vouched_age = 50, .witnessed_vouched = {{"b", 10}}};
+  const DiskRecord latest{.age = 30, .vouched_age = 30, .witnessed_vouched = {{"a", 50}}};
+  EXPECT_EQ(newer_disks({{"a", lagging}, {"b", latest}, {"c", {.doubted = true}}}, 3),
+            std::vector<std::string>{"b"});
+}
+
 TEST(Disk, ACopyThatIsSetAsideIsAWholeDataFolderDespiteAnEarlierTry) {
   const TemporaryFolder folder;
   const Site site{.data_folder = folder.path()};

@@ -193,6 +193,12 @@ std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& di
     if (!disk.doubted && !disk.joining && disk.age > 0 && disk.age >= known[name])
       names.push_back(name);
   if (std::ssize(names) >= majority) return names;
+  // One that was down while another went on has seen less.
+  std::ranges::stable_sort(names, std::greater(), [&](const std::string& name) {
+    Index ages = disks.at(name).vouched_age;
+    for (const auto& [other, age] : disks.at(name).witnessed_vouched) ages += age;
+    return ages;
+  });
   for (const std::string& name : names) {
     DiskAges seen = disks.at(name).witnessed;
     if (std::ranges::all_of(disks, [&](const auto& other) {

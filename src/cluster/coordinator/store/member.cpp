@@ -496,9 +496,12 @@ bool EtcdMember::join_survivor() {
 
 // The others then join it as they would any quorum.
 void EtcdMember::drop_others_if_none_can_vote() {
-  // Others that have records may have a quorum, at addresses that this one never heard of.
+  // Others that have records may find a quorum, at addresses that this one never heard of, unless
+  // they are stuck. A majority that is stuck elects an heir instead.
   const auto others = peers_.answering();
-  if (std::ssize(others) + 1 < site_.majority() || std::ranges::any_of(others, has_taken_part))
+  const Index with_records = std::ranges::count_if(others, has_taken_part);
+  if (std::ssize(others) + 1 < site_.majority() || with_records + 1 >= site_.majority() ||
+      with_records > peers_.count(is_stuck))
     return;
   if (has_dropped_others_ || monotonic_seconds() - started_ < kSettlingSeconds ||
       voters_for(site_, site_.own, members_known_to(site_.own.etcd_peer, site_.cluster), others))

@@ -4,11 +4,15 @@
 
 namespace millrace::coordinator {
 
+bool is_stuck(const Greeting& greeting) {
+  return greeting.has_moved.has_value() || !greeting.disk.heir.empty();
+}
+
 bool are_stranded(const Greetings& all, Index majority) {
   Index stuck = 0, in_place = 0;
   for (const auto& [name, each] : all) {
     if (each.has_quorum()) return false;
-    if (each.has_moved.has_value() || !each.disk.heir.empty()) ++stuck;
+    if (is_stuck(each)) ++stuck;
     if (each.has_moved == false) ++in_place;
   }
   return stuck >= majority && in_place < majority;

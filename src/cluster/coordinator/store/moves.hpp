@@ -11,6 +11,9 @@
 
 namespace millrace::coordinator {
 
+// It has records, and has found no quorum with them.
+bool is_stuck(const Greeting& greeting);
+
 bool are_stranded(const Greetings& all, Index majority);
 
 // Nobody until a majority have stopped their etcd.

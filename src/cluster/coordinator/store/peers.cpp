@@ -28,7 +28,7 @@ MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, w
               build, store_format, unvouched, is_copy, loading, refuted, prevails, sequence,
               has_damaged_head, has_sound_entries, lack_of_room, backlog, listening, process,
               reached, plea, free_disk_bytes, descriptor_limit, key_stage, key_cluster,
-              key_leaves_out, has_wrong_key, write_failure, has_moved, log_end)
+              key_leaves_out, has_wrong_key, write_failure, has_moved, log_end, linked_workers)
 
 bool Greeting::is_much_faster_than(const Greeting& other) const {
   return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&
@@ -42,6 +42,15 @@ bool Greeting::hears_workers_that_miss(const Greeting& leader) const {
   const bool is_only_behind = leader.backlog > leader::kOverrunSeconds && leader.workers > 0;
   const bool hears_enough = leader.listening ? workers > leader.workers : workers >= leader.workers;
   return workers > 0 && hears_enough && !leader.loading && !is_only_behind;
+}
+
+// However few they are, the leader's jobs must do without those that call this one instead.
+bool Greeting::reaches_more_workers_than(const Greeting& leader) const {
+  const bool is_at_ease =
+      !leader.loading && !leader.listening && leader.backlog <= leader::kOverrunSeconds;
+  return workers > 0 && is_at_ease && leader.linked_workers &&
+         linked_workers > leader.linked_workers && trouble().empty() &&
+         !leader.is_much_faster_than(*this);
 }
 
 std::string Greeting::trouble() const {

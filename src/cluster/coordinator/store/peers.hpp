@@ -25,11 +25,12 @@ struct Greeting {
   // The process that answers it at each other's address, by the owner of its disk.
   std::map<std::string, Index> reached;
   std::string data_dir;
-  bool ready = false;          // its etcd member has caught up and has a quorum
-  bool leading = false;        // or about to
-  bool sole_survivor = false;  // the administrator says that the other disks are gone
-  Index workers = 0;           // that have sent it heartbeats lately
-  double write_seconds = 0;    // the least that its last few durable writes took
+  bool ready = false;                   // its etcd member has caught up and has a quorum
+  bool leading = false;                 // or about to
+  bool sole_survivor = false;           // the administrator says that the other disks are gone
+  Index workers = 0;                    // that have sent it heartbeats lately
+  std::optional<Index> linked_workers;  // that have a link to it, if only to stand by
+  double write_seconds = 0;             // the least that its last few durable writes took
   DiskRecord disk;
   std::string build;
   Index store_format = 1;  // the newest that it reads
@@ -63,6 +64,7 @@ struct Greeting {
   bool has_slow_disk() const { return write_seconds >= 0.3; }
   bool is_much_faster_than(const Greeting& other) const;
   bool hears_workers_that_miss(const Greeting& leader) const;
+  bool reaches_more_workers_than(const Greeting& leader) const;
   bool has_quorum() const { return ready || has_damaged_head; }
   bool is_damaged() const { return has_damaged_head || has_sound_entries == false; }
   // What is wrong with it, for people. Empty if nothing is.

@@ -10,7 +10,6 @@ namespace {
 // A small file stays in etcd, where it costs no fsync or round trip of its own.
 constexpr std::size_t kLargestInlineFile = 32 << 10;
 
-const std::string kUsers = "user/";
 const std::string kFiles = std::string(kReferencePrefix) + "file/";
 
 Bytes as_bytes(const std::string& text) { return {text.begin(), text.end()}; }
@@ -39,7 +38,7 @@ StoredState RecordStore::load() {
     }
   }
   stored.unsaved_rows = rows_.load(entries);
-  users_ = take_under(kUsers, entries.sound);
+  users_.load(entries.sound);
   stored.is_complete = is_mendable_ = entries.is_complete;
   term_.confirm();
   return stored;
@@ -58,30 +57,14 @@ void RecordStore::commit(const Batch& batch) {
     changes.values[kInlineFiles + key] = is_large ? std::nullopt : as_text(contents);
   }
   rows_.apply(batch.logs, changes);
+  users_.take_changes(changes);
   entries_.commit(changes);
 }
 
 void RecordStore::set_user(const std::string& name,
                            const std::optional<std::string>& token_digest) {
   entries_.mend();
-  entries_.commit({{{kUsers + name, token_digest}}});
-  const std::lock_guard lock(users_mutex_);
-  users_.erase(name);
-  if (token_digest) users_.emplace(name, *token_digest);
-}
-
-std::vector<std::string> RecordStore::users() const {
-  const std::lock_guard lock(users_mutex_);
-  std::vector<std::string> names;
-  for (const auto& [name, digest] : users_) names.push_back(name);
-  return names;
-}
-
-std::optional<std::string> RecordStore::user_with(const std::string& token_digest) const {
-  const std::lock_guard lock(users_mutex_);
-  for (const auto& [name, digest] : users_)
-    if (digest == token_digest) return name;
-  return std::nullopt;
+  users_.set(name, token_digest, [&](const Changes& changes) { entries_.commit(changes); });
 }
 
 void RecordStore::tidy() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/coordinator/store/row_log.hpp"
+#include "cluster/coordinator/store/users.hpp"
 
 namespace millrace::coordinator {
 
@@ -25,8 +26,13 @@ class RecordStore {
 
   // Any thread may call these.
   const RowLog& rows() const { return rows_; }
-  std::optional<std::string> user_with(const std::string& token_digest) const;
-  std::vector<std::string> users() const;
+  std::optional<std::string> user_with(const std::string& token_digest) const {
+    return users_.user_with(token_digest);
+  }
+  std::vector<std::string> users() const { return users_.names(); }
+  RevokedTokens latest_revoked() const { return users_.latest_revoked(); }
+  // As Users::hear. The next batch stores it.
+  void hear_revoked(const RevokedTokens& noted, bool refuted) { users_.hear(noted, refuted); }
 
  private:
   Entries entries_;
@@ -34,8 +40,7 @@ class RecordStore {
   FileStore& files_;
   Term& term_;
   RowLog rows_;
-  mutable std::mutex users_mutex_;
-  std::map<std::string, std::string> users_;  // digests by name
+  Users users_;
 };
 
 }  // namespace millrace::coordinator

@@ -128,7 +128,8 @@ WorkerEntry entry_of(const Cluster& cluster, const Glance& glance) {
                     .damaged = worker.record.damaged,
                     .strikes = std::ssize(worker.record.strikes),
                     .ephemeral = info.is_ephemeral,
-                    .note = glance.note};
+                    .note = glance.note,
+                    .disk_id = info.disk_id};
   if (worker.record.speed > 0) entry.speed = 1 / slowness_of(cluster, worker);
   if (!glance.slow.empty()) entry.slow = glance.slow;
   if (const Claim* const claim = shown_claim(cluster, worker)) add_load(cluster, *claim, entry);

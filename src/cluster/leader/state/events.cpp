@@ -10,21 +10,20 @@ constexpr Index kMostEvents = 300;
 constexpr Index kMostSaves = 20;
 constexpr Index kMostOfMachines = 150;
 constexpr std::size_t kLongestText = 1000;
-constexpr double kStoreAfterSeconds = 5;
-constexpr double kStoreSavesAfterSeconds = 120;
 
-void add(const Cluster& cluster, Job& job, std::string kind, std::string_view text) {
-  if (job.is_rebuild()) return;
-  std::vector<Event>& events = job.events;
-  const bool is_save = kind == "save";
-  const Index most = is_save ? kMostSaves : kind == "machine" ? kMostOfMachines : kMostEvents;
+Event event_of(const Cluster& cluster, Step step, std::string kind, std::string_view text) {
+  return {cluster.date, step, std::move(kind), std::string(text.substr(0, kLongestText))};
+}
+
+void add(std::vector<Event>& events, Event event) {
+  const std::string& kind = event.kind;
+  const Index most = kind == "save"      ? kMostSaves
+                     : kind == "machine" ? kMostOfMachines
+                                         : kMostEvents;
   if (std::ranges::count(events, kind, &Event::kind) >= most)
     events.erase(std::ranges::find(events, kind, &Event::kind));
   if (std::ssize(events) >= kMostEvents) events.erase(events.begin());
-  events.push_back({cluster.date, job.log.durable(), std::move(kind),
-                    std::string(text.substr(0, kLongestText))});
-  job.events_due = std::min(job.events_due,
-                            cluster.now + (is_save ? kStoreSavesAfterSeconds : kStoreAfterSeconds));
+  events.push_back(std::move(event));
 }
 
 std::string start_text(const JobRecord& record) {
@@ -39,32 +38,55 @@ std::string start_text(const JobRecord& record) {
 void tell(Cluster& cluster, Job& job, std::string kind, std::string text) {
   if (job.is_rebuild()) text = "rebuild: " + text;
   cluster.notes.push_back(fmt::format("job {}: {}", job.shown_id(), text));
-  if (Job* const shown = find(cluster.jobs, job.shown_id()))
-    add(cluster, *shown, std::move(kind), text);
+  Job* const shown = find(cluster.jobs, job.shown_id());
+  if (shown == nullptr) return;
+  add(shown->events, event_of(cluster, shown->log.durable(), std::move(kind), text));
+  shown->events_due = cluster.now;
+  cluster.touch(shown->id);
 }
 
-void tell_changes(Cluster& cluster, Job& job, const JobRecord& before) {
-  const JobRecord& after = *job.durable;
+std::vector<Event> events_of_change(const Cluster& cluster, const JobRecord& before,
+                                    const JobRecord& after, Step logged) {
+  std::vector<Event> changes;
+  const auto note = [&](std::string kind, std::string_view text) {
+    changes.push_back(event_of(cluster, logged, std::move(kind), text));
+  };
   const Progress &was = before.progress, &is = after.progress;
-  if (!before.spec) add(cluster, job, "state", fmt::format("submitted by {}", after.spec->user));
+  if (!before.spec) note("state", fmt::format("submitted by {}", after.spec->user));
   if (const auto& report = after.spec->start_report;
       report && !(before.spec && before.spec->start_report))
-    add(cluster, job, "state", "its start: " + text_of(*report));
+    note("state", "its start: " + text_of(*report));
   if (is.save != was.save)
-    add(cluster, job, "save",
-        fmt::format("saved step {} in {:.2g} s; a step takes {:.3g} s", is.saved(), is.save_seconds,
-                    is.seconds_per_step));
+    note("save", fmt::format("saved step {} in {:.2g} s; a step takes {:.3g} s", is.saved(),
+                             is.save_seconds, is.seconds_per_step));
   const bool has_ended = was.life.is_live() && (!is.life.is_live() || is.attempt != was.attempt);
-  if (has_ended)
-    tell(cluster, job, "attempt", fmt::format("attempt {} ended: {}", was.attempt, is.cause));
-  if (is.attempt != was.attempt && is.life.is_live())
-    tell(cluster, job, "attempt", start_text(after));
+  if (has_ended) note("attempt", fmt::format("attempt {} ended: {}", was.attempt, is.cause));
+  if (is.attempt != was.attempt && is.life.is_live()) note("attempt", start_text(after));
   const std::string& reason = is.life.reason();
   const JobState state = is.life.shown_state();
   const bool has_new_reason = reason != was.life.reason() && !reason.empty() && reason != is.cause;
   if (state != was.life.shown_state() || has_new_reason)
-    add(cluster, job, "state",
-        Json(state).get<std::string>() + (has_new_reason ? ": " + reason : ""));
+    note("state", Json(state).get<std::string>() + (has_new_reason ? ": " + reason : ""));
+  return changes;
+}
+
+std::vector<Event> with_changes(std::vector<Event> events, const std::vector<Event>& changes) {
+  for (const Event& change : changes) add(events, change);
+  return events;
+}
+
+void tell_changes(Cluster& cluster, Job& job, const std::vector<Event>& changes) {
+  for (Event change : changes) {
+    if (job.is_rebuild()) {
+      if (change.kind == "attempt") tell(cluster, job, change.kind, change.text);
+      continue;
+    }
+    if (change.kind == "attempt")
+      cluster.notes.push_back(fmt::format("job {}: {}", job.id, change.text));
+    // It then follows one that was told meanwhile, and is stored again with that.
+    if (job.events_due <= cluster.now) change.date = cluster.date;
+    add(job.events, std::move(change));
+  }
 }
 
 }  // namespace millrace::leader

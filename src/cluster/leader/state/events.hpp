@@ -1,5 +1,5 @@
-// What has happened to a job, in sentences, for `millrace logs`. Events are stored a few seconds
-// late, at Job::events_due, so that they add no write to any decision, or when asked for.
+// What has happened to a job, in sentences, for `millrace logs`. Each is stored with the change
+// that it tells of.
 #pragma once
 
 #include "base/json_fwd.hpp"
@@ -10,7 +10,11 @@ namespace millrace::leader {
 // It goes to the coordinator's own log too.
 void tell(Cluster& cluster, Job& job, std::string kind, std::string text);
 
-// Tells how the job's durable record differs from `before`.
-void tell_changes(Cluster& cluster, Job& job, const JobRecord& before);
+// For a record that is about to replace `before`, with the rows up to `logged`.
+std::vector<Event> events_of_change(const Cluster& cluster, const JobRecord& before,
+                                    const JobRecord& after, Step logged);
+std::vector<Event> with_changes(std::vector<Event> events, const std::vector<Event>& changes);
+// Once that record is durable.
+void tell_changes(Cluster& cluster, Job& job, const std::vector<Event>& changes);
 
 }  // namespace millrace::leader

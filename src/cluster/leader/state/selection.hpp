@@ -69,6 +69,7 @@ struct WorkerEntry {
   Index strikes = 0;
   bool ephemeral = false;
   std::string note;
+  std::string disk_id;  // which no client is shown
 };
 
 // It sets every member, so one object can serve many entries.
