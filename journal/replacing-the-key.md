@@ -50,4 +50,5 @@ A second model ran these on real processes on one host. Each running job ended w
 
 ## Left
 
-Solvers' connections [were mended later](bugs/solvers-keep-links-of-the-old-key.md). Whoever has joined as a worker gets the new key too.
+Solvers' connections [were mended later](bugs/solvers-keep-links-of-the-old-key.md). Whoever has joined as a worker
+[before the command](bugs/leaked-key-joins-during-rekey.md) gets the new key too.

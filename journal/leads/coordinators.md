@@ -15,7 +15,7 @@
 | In a lone `cluster replace`, the `pause` of step 3 fails | The manual's order was wrong: the workers could no longer reach the coordinator. It now pauses first |
 | After a restore, `export` waits for a snapshot that was archived since the backup | [Fixed](../bugs/export-waits-for-what-was-archived-since-a-backup.md) |
 | A coordinator whose disk hangs is never named | `nodes` says so once a write has taken 10 s, [for a lone one too](../bugs/lone-coordinators-hanging-disk-is-not-named.md). `test_a_disk_that_hangs_is_named` |
-| A leader that is cut off from fewer than half the workers is never replaced | Left so, as the manual says. Nothing shows that another would hear more of them, and those workers' jobs move to the rest |
+| A leader that is cut off from fewer than half the workers is never replaced | [Fixed](../bugs/leader-that-misses-a-few-workers-stays.md) |
 | Rows and manifests can fill the coordinators' disks | `nodes` names a full one, which loses nothing. Jobs [save and wait](../room-for-records.md) before most are full |
 | No etcd newer than 3.4.23 has been run | Still so: neither Debian 12 nor conda-forge had one, and its Go modules were not at hand. The manual says it |
 | After `accept-loss`, a reused id meets the workers' list of deleted datasets | Gone with [the reuse of ids](../bugs/forgotten-job-id-is-used-again.md) |
@@ -37,8 +37,3 @@
 | `deleters` outlasts a repair, and could add up across restores | Reproduced, and [fixed](../bugs/deleters-add-up-across-restores.md) |
 | A replaced coordinator and its successor may both stay out if one peer still resolves the name to the old machine | By reading only |
 | A word that a worker has deleted an archived dataset lapses after 3 s without a call. Over 1,200 workers call less often, so the words of all holders may never stand together | [Fixed](../bugs/word-of-a-deletion-lapses-between-heartbeats.md) |
-
-## Designs that are not built yet
-
-- **A leader cut off from under half the workers.** A follower would have to learn that it reaches more workers than the leader
-  does, so the workers that are content would have to call it too.

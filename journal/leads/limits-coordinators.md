@@ -8,7 +8,7 @@
 | Old records can show after a restore | Fixed for every copy of files. For a snapshot of a whole volume it is [narrowed](../bugs/restored-backup-shows-old-steps.md), and the rest [cannot be fixed](#snapshots-of-volumes) |
 | Without a quorum nothing is saved or shown, and stepping waits after 100,000 rows | No fix is possible for the first: the minority cannot know that the others have not gone on. The second bounds a worker's memory, and loses no step |
 | After all coordinators were down, commands wait for workers | No fix is possible: only they can tell a backup from the newest records. The refusal names them, and the way out |
-| A change of leader can lose the newest events of `logs` | Not changed. They retell what `status` and the rows hold durably, and the old leader's own log has them. Storing each at once would add a commit to every decision |
+| A change of leader can lose the newest events of `logs` | [Fixed](../bugs/unseen-events-are-lost-with-the-leader.md) |
 | A call of the hook can be repeated, is not tried again, and is dropped beyond eight for a job | A program's effect and a commit cannot be made one, so a crash between them must repeat or drop it. One that failed may have had its effect. Beyond eight, the oldest go, so the job's latest state is always told. Not changed |
 | A coordinator that lost its disk votes only once both others are up | No fix is possible. The one that is down may be the only other to have a change that this one acknowledged |
 | Two that start without the third wait for workers, and a new cluster needs all three | No fix is possible. One of the two may be an old copy, or both may be empty beside a third that holds the cluster |
@@ -47,3 +47,22 @@ administrator comes. That fault is common, and the other takes a rollback and tw
 The same pair of histories covers the two other ways in. A worker that has been cut off since S cannot tell that from
 coordinators that were down. And a folder that is empty because its disk is not mounted cannot be told from one whose disk was
 replaced. In each case a worker that knows better stops the leader as soon as it calls, and deletes nothing.
+
+### A second reading
+
+Another model, which had not written the above, looked for evidence that it overlooks. The conclusion stands.
+
+| Evidence | Why it does not tell the two histories apart |
+| --- | --- |
+| The kernel's boot id, or a note in memory | Both histories end with a boot |
+| A note of an orderly stop | A snapshot of a stopped machine has it too, and the manual's backups are made so |
+| The time since the last write | A rollback can be as quick as a reboot, and an outage as long as any run |
+| Hiding only the jobs whose workers are missing | Those are the very jobs that must resume by themselves. And the second history can have moved any job to D, or added one |
+| A hypervisor's generation id, or a disk's serial number | Neither changes when LVM or ZFS rolls a volume back. They would narrow the gap on some sites only |
+| What clients have seen | This is the one witness that the argument leaves out. A client that kept its latest mark could refuse older answers. But the leader would have shown them to every other user, and to the HTTP API, before that one called |
+
+One claim above is too strong: even waiting for every worker does not close the gap. Let S have D as down, or not at all, so that C is every
+worker. Snapshot the running coordinator, let C fail and D join, and go on. After the rollback all of C vouch. To close that, a running cluster
+would also have to stop whenever the workers of any earlier moment are all gone, which is what an ephemeral fleet does every day.
+So the strict rule would not keep the second promise, and would break the first: among 4,000 machines, hardly any reboot brings back all.
+`test_power_cuts.py` demands that the first history be shown, and the two tests that are expected to fail demand that the second not be.

@@ -128,6 +128,37 @@ def test_a_doubted_disk_does_not_overwrite_backups_from_its_doubt_that_have_gone
         assert cluster.watch(job) == rows
 
 
+@pytest.mark.parametrize("are_moved", [False, True])
+def test_one_that_was_off_as_the_whole_cluster_was_restored_joins_afresh(
+    start_cluster, case, tmp_path, are_moved
+):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        *pair, third = nodes.coordinators
+        restored = [*pair, *nodes.workers]
+        wait_until_all_pass(nodes, "vouched_age", 0)
+        nodes.kill(*restored, third)
+        for name in restored:
+            shutil.copytree(nodes.data(name), tmp_path / name)
+        nodes.start(*restored, third)
+        wait_until_all_pass(nodes, "vouched_age", 6)
+        nodes.kill(*restored, third)
+        for name in restored:
+            nodes.put_back(name, tmp_path / name)
+        nodes.start(*restored)
+        job = cluster.submit(case())
+        rows = cluster.watch(job)
+        wait_until(lambda: all(record(nodes, name)["stamp"] > 0 for name in pair))
+        if are_moved:
+            nodes.kill(*pair)
+            for name in pair:
+                nodes.put_back(name, nodes.data(name).rename(tmp_path / f"moved-{name}"))
+        nodes.start(third, *pair * are_moved)
+        nodes.wait_for_all()
+        assert cluster.watch(job) == rows
+        assert (nodes.data(third) / "set-aside").exists()
+
+
 def test_a_sole_survivor_may_be_named_just_as_the_others_fall_silent(start_cluster, case):
     cluster = start_cluster(workers=1, coordinators=3)
     job = cluster.submit(case())

@@ -214,6 +214,21 @@ def test_a_wrong_key_on_one_coordinator_is_named_and_spreads_to_no_other(machine
         assert right["secrets"][0] not in str(peer.post("/peer/ring", body))
 
 
+def test_two_coordinators_that_are_rebuilt_with_the_dropped_key_do_not_outvote_the_third(machines):
+    cluster = machines.cluster
+    cluster.command("cluster", "rekey")
+    survivor, *lost = COORDINATORS
+    machines.crash(*lost)
+    for name in lost:
+        shutil.rmtree(machines.root / name)
+        shutil.copytree(cluster.folder, machines.root / name)
+    (machines.root / survivor / "data" / "sole-survivor").touch()
+    machines.start(*lost)
+    machines.await_nodes()
+    for node in cluster.nodes(role="coordinator"):
+        assert node["leader"] == ("node.key" not in node["note"]) == (node["name"] == survivor)
+
+
 def test_a_worker_that_is_left_out_cannot_fetch_the_key_under_another_name(machines):
     machines.crash("c", "d")
     machines.await_nodes()

@@ -12,8 +12,12 @@ bool share_a_key(const Greeting& one, const Greeting& other) {
          std::abs(one.key_stage - other.key_stage) <= 1;
 }
 
+std::string name_of(const std::string& lasting_secret) {
+  return digest_of("dropped " + lasting_secret);
+}
+
 Path mark_of(const Site& site, const std::string& lasting_secret) {
-  return site.data_folder / "dropped-keys" / digest_of("dropped " + lasting_secret);
+  return site.data_folder / "dropped-keys" / name_of(lasting_secret);
 }
 
 }  // namespace
@@ -24,18 +28,28 @@ void describe_key(Greeting& own, const Site& site, std::span<const Greeting* con
   own.key_cluster = ring.cluster;
   for (const CoordinatorSettings& each : site.settings.coordinators)
     if (ring.leaves_out(each.name)) own.key_leaves_out.insert(each.name);
+  own.key_name = name_of(ring.lasting_secret(ring.generation()));
+  for (const std::string& secret : ring.retired) own.dropped_keys.insert(name_of(secret));
 
+  // No majority makes up for that.
+  const auto is_dropped = [&](const Greeting& one) {
+    const auto has_dropped = [&](const Greeting* by) {
+      return by->dropped_keys.contains(one.key_name);
+    };
+    return has_dropped(&own) || std::ranges::any_of(others, has_dropped);
+  };
   const auto is_of_majority = [&](const Greeting& one) {
     const auto shares = [&](const Greeting* other) { return share_a_key(one, *other); };
     return std::ranges::count_if(others, shares) + Index{shares(&own)} >= site.majority();
   };
-  own.has_wrong_key = std::ranges::any_of(others, [&](const Greeting* other) {
-    const bool is_as_late =
-        other->key_cluster == own.key_cluster && other->key_stage >= own.key_stage;
-    if (share_a_key(own, *other))
-      return is_as_late && other->key_leaves_out.contains(site.own.name);
-    return !is_of_majority(own) && (is_as_late || is_of_majority(*other));
-  });
+  own.has_wrong_key = is_dropped(own) || std::ranges::any_of(others, [&](const Greeting* other) {
+                        if (is_dropped(*other)) return false;
+                        const bool is_as_late = other->key_cluster == own.key_cluster &&
+                                                other->key_stage >= own.key_stage;
+                        if (share_a_key(own, *other))
+                          return is_as_late && other->key_leaves_out.contains(site.own.name);
+                        return !is_of_majority(own) && (is_as_late || is_of_majority(*other));
+                      });
 }
 
 void remember_dropped_keys(const Site& site) {

@@ -74,6 +74,7 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
   if (!line->is_welcome) {
     HelloAnswer answer = answer_hello(frame);
     line->is_welcome = answer.is_welcome;
+    if (line->is_welcome) ++linked_;
     return line->link->send(std::move(answer.frame));
   }
   const auto summary = unflatten<Summary>(frame);
@@ -103,14 +104,17 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
     return line->link->send(flatten(CoordinatorReply{.backlog = leaders_backlog_}));
   }
 
+  RevokedTokens noted;
   if (!line->term) {
     if (own == nullptr) return line->link->close();
-    const WorkerInfo info = unflatten<Heartbeat>(own->body).info;
+    const auto first = unflatten<Heartbeat>(own->body);
+    const WorkerInfo& info = first.info;
+    if (first.testimony) noted = first.testimony->revoked;
     const auto namesake = [&] {
       return leadership->view([&](const Leader& leader) { return leader.namesake(info); });
     };
     // It may be the one that knows of newer records, so it is heard before it is turned away.
-    if (namesake()) leadership->on_summary(summary);
+    if (namesake()) leadership->on_summary(summary, noted);
     if (const auto holder = namesake())
       return line->link->send(
           flatten(reply_to_newcomer(info.name, *holder, monotonic_seconds() - line->opened_at)));
@@ -125,7 +129,7 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
     }
   }
   // An answer without orders tells the worker that its inventory was not kept.
-  if (!line->replaced && !leadership->on_summary(summary))
+  if (!line->replaced && !leadership->on_summary(summary, noted))
     line->link->send(flatten(CoordinatorReply{.backlog = leaders_backlog_}));
 }
 
@@ -133,6 +137,7 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
 // not show a crash. A storage port that refuses or drops a connection straight away does, if
 // no other coordinator can open it.
 void WorkerLinks::on_close(const std::shared_ptr<Line>& line) {
+  if (std::exchange(line->is_welcome, false)) --linked_;
   const std::lock_guard lock(mutex_);
   const auto found = lines_.find(line->worker);
   if (found == lines_.end() || found->second != line) return;
@@ -185,6 +190,7 @@ void WorkerLinks::send(const NodeName& worker, Bulletin bulletin) {
   lock.unlock();
   if (link->backlog() > kLargestBacklog) return link->close();
   bulletin.common.ages = peers_.ages();
+  bulletin.common.revoked = leadership->store().latest_revoked();
   bulletin.common.backlog = leaders_backlog_;
   link->send(
       flatten(CoordinatorReply{.bulletin = std::move(bulletin), .backlog = leaders_backlog_}));

@@ -124,8 +124,9 @@ void move_aside(const Site& site, const Path& etcd_data) {
 
 }  // namespace
 
+MILLRACE_JSON(Restore, name, age, is_vouched_for)
 MILLRACE_JSON(DiskRecord, owner, age, witnessed, workers, joining, doubted, doubt, spells,
-              shared_doubts, vouched_age, stamp, witnessed_vouched, upgraded_age, heir)
+              shared_doubts, vouched_age, stamp, witnessed_vouched, upgraded_age, heir, restores)
 
 std::optional<DiskRecord> read_disk_record(const Site& site) {
   const Path file = record_file(site);

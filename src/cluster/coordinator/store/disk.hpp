@@ -12,6 +12,14 @@
 
 namespace millrace::coordinator {
 
+// A start from a copy of a data folder. forks.hpp says what it is for.
+struct Restore {
+  std::string name;  // the coordinator's
+  Index age = 0;     // of the copy
+  bool is_vouched_for = false;
+  bool operator==(const Restore&) const = default;
+};
+
 // Stored in the data folder. peers.hpp says what an age is.
 struct DiskRecord {
   std::string owner;  // the coordinator and its cluster
@@ -31,6 +39,7 @@ struct DiskRecord {
   DiskAges witnessed_vouched;  // the greatest `vouched_age` that it has seen of each other disk
   Index upgraded_age = 0;      // at which a release that lacks the former last wrote it
   std::string heir;            // as in moves.hpp, until it has begun to join that one
+  std::map<Index, Restore> restores;  // that it has met, by the spells that they began
   bool operator==(const DiskRecord&) const = default;
 };
 

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "base/clock.hpp"
+#include "cluster/coordinator/store/forks.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -65,7 +66,7 @@ bool has_missed_verdict(const std::string& name, const Disks& disks) {
 bool is_outdated(const std::string& name, const Disks& disks) {
   return std::ranges::any_of(disks, [&](const auto& other) {
     const DiskAges& seen = other.second.witnessed_vouched;
-    return !other.second.doubted && seen.contains(name) &&
+    return !other.second.doubted && !have_forked(*disks.find(name), other) && seen.contains(name) &&
            seen.at(name) > std::max(disks.at(name).vouched_age, disks.at(name).upgraded_age);
   });
 }

@@ -8,6 +8,7 @@
 #include "base/machine.hpp"
 #include "cluster/coordinator/store/entries.hpp"
 #include "cluster/coordinator/store/etcd_wal.hpp"
+#include "cluster/coordinator/store/forks.hpp"
 #include "cluster/coordinator/store/moves.hpp"
 
 namespace millrace::coordinator {
@@ -29,6 +30,7 @@ constexpr double kStrandingSeconds = 5;
 
 // Until then, newer records that are yet to be put back may name files that these do not.
 bool is_vouched_for(const Greeting& own) { return !own.unvouched && !own.disk.doubted; }
+bool is_in_a_vouched_quorum(const Greeting& other) { return other.ready && is_vouched_for(other); }
 
 // One that was down at the verdict merely lags, unless it is to go on by itself. A copy that
 // another disk shows to be outdated is doubted, just as if the workers had shown that.
@@ -182,6 +184,7 @@ Seconds EtcdMember::supervise() {
     process_.reset();
     rejoins_ = true;
   }
+  if (process_ && !peers_.own().has_quorum() && is_on_a_losing_fork()) process_.reset();
   if (process_ && !site_.alone()) fit_elections_to_disks();
   if (process_ && !site_.alone()) check_addresses();
   const double now = monotonic_seconds();
@@ -350,6 +353,15 @@ void EtcdMember::start() {
   if (std::ssize(others) + 1 < site_.majority()) return set_obstacle(std::string(kNoQuorum));
 
   if (awaits_newer_disks()) return cease_to_be_stranded();
+  // If workers refute the others, this one may yet prevail.
+  if (is_on_a_losing_fork()) {
+    cease_to_be_stranded();
+    if (peers_.count(is_in_a_vouched_quorum) > 0) return join();
+    return set_obstacle(
+        "this coordinator's records and another's have gone different ways since a restore. It "
+        "takes the others' once they have a quorum. To go on from its own, make it the "
+        "sole-survivor");
+  }
 
   if (has_data && !has_been_in_a_quorum_ && !peers_.has_witnesses())
     return set_obstacle(
@@ -426,6 +438,11 @@ bool EtcdMember::awaits_newer_disks() {
   return true;
 }
 
+bool EtcdMember::is_on_a_losing_fork() const {
+  return !peers_.own().sole_survivor &&
+         is_outnumbered(site_.own.name, disks_after_verdicts(peers_), site_.majority());
+}
+
 void EtcdMember::give_way() {
   set_obstacle("this coordinator's records give way to newer ones");
   cease_to_be_stranded();
@@ -451,8 +468,7 @@ void EtcdMember::join() {
   if (!peers_.own().disk.joining) set_aside(site_);
   peers_.begin_joining();
   std::filesystem::remove_all(etcd_folder(site_));
-  if (peers_.count([](const Greeting& other) { return other.ready && is_vouched_for(other); }) > 0)
-    thin_set_aside(site_);
+  if (peers_.count(is_in_a_vouched_quorum) > 0) thin_set_aside(site_);
   damage_watch_.begin_again();
   etcd.add_learner(url_of(site_.own.etcd_peer));
   start_beside(etcd.members());

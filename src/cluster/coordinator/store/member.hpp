@@ -35,6 +35,7 @@ class EtcdMember {
   bool is_replaced();
   // Whether its start must wait until some disks have given way to others.
   bool awaits_newer_disks();
+  bool is_on_a_losing_fork() const;
   void give_way();
   void fit_elections_to_disks();
   // Stops etcd if it can find no quorum at the addresses that it knows. See moves.hpp.

@@ -7,6 +7,7 @@
 #include "base/json.hpp"
 #include "cluster/coordinator/credentials.hpp"
 #include "cluster/coordinator/own_key.hpp"
+#include "cluster/coordinator/store/forks.hpp"
 #include "cluster/coordinator/store/head.hpp"
 #include "cluster/leader/leader.hpp"
 
@@ -28,7 +29,8 @@ MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, w
               build, store_format, unvouched, is_copy, loading, refuted, prevails, sequence,
               has_damaged_head, has_sound_entries, lack_of_room, backlog, listening, process,
               reached, plea, free_disk_bytes, descriptor_limit, key_stage, key_cluster,
-              key_leaves_out, has_wrong_key, write_failure, has_moved, log_end, linked_workers)
+              key_leaves_out, has_wrong_key, write_failure, has_moved, log_end, linked_workers,
+              key_name, dropped_keys)
 
 bool Greeting::is_much_faster_than(const Greeting& other) const {
   return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&
@@ -91,6 +93,7 @@ Peers::Peers(const Site& site)
   // Before anybody can ask. If the disk is full, the next write that succeeds stores it.
   if (!site.alone() && own_.disk.age > 0) {
     own_.is_copy ? begin_first_spell(own_.disk) : begin_spell(own_.disk);
+    if (own_.is_copy) note_restore(own_.disk, site.own.name);
     try_disk();
   }
 
@@ -234,9 +237,13 @@ bool Peers::needs_workers() const {
 
 // A sole survivor's spells are of no account until it has broken with the disks that are lost.
 Disks Peers::disks_in_quorum() const {
+  return disks_of([](const Greeting& other) { return other.ready && !other.sole_survivor; });
+}
+
+Disks Peers::disks_of(const std::function<bool(const Greeting&)>& passes) const {
   Disks disks;
   for (const auto& [name, other] : answering())
-    if (other.ready && !other.sole_survivor) disks[name] = other.disk;
+    if (passes(other)) disks[name] = other.disk;
   return disks;
 }
 
@@ -250,8 +257,10 @@ bool Peers::has_witnesses() const {
 
 Index Peers::age_witnessed() const {
   Index age = needs_workers() ? witnesses_.age() : 0;
+  const Disks::value_type self{site_.own.name, own().disk};
   for (auto& [name, greeting] : answering())
-    age = std::max(age, greeting.disk.witnessed[site_.own.name]);
+    if (!have_forked(self, {name, greeting.disk}))
+      age = std::max(age, greeting.disk.witnessed[site_.own.name]);
   return age;
 }
 
@@ -263,6 +272,7 @@ void Peers::grow_older() {
   if (self.ready && !self.unvouched && !record.doubted) record.vouched_age = record.age;
   Index workers = self.workers;
   for (const auto& [name, greeting] : answering()) {
+    meet_restores(record, site_.own.name, greeting.disk, self.ready && greeting.ready);
     record.witnessed[name] = std::max(record.witnessed[name], greeting.disk.age);
     Index& vouched = record.witnessed_vouched[name];
     if (self.ready && greeting.ready) vouched = std::max(vouched, greeting.disk.vouched_age);
@@ -283,6 +293,7 @@ void Peers::begin_joining() {
   if (record.doubted && count(&Greeting::is_copy) > 0) record.stamp = kStampOfACopy;
   Disks quorum = disks_in_quorum();
   note_quorum(record, quorum);
+  adopt_restores(record, site_.own.name, disks_of(&Greeting::ready));
   // It is about to have all that they have, and so is no longer outdated.
   for (auto& [name, other] : quorum)
     record.vouched_age = std::max(record.vouched_age, other.witnessed_vouched[site_.own.name]);
@@ -323,6 +334,7 @@ void Peers::take_lost_place() {
   DiskRecord record = own().disk;
   record.doubted = true;
   record.age = age_witnessed() + kLeap;
+  adopt_restores(record, site_.own.name, disks_of(&Greeting::sole_survivor));
   begin_first_spell(record);
   if (count(&Greeting::is_copy) > 0) record.stamp = kStampOfACopy;
   store(std::move(record));
@@ -337,6 +349,7 @@ void Peers::follow_verdict() {
     if (other.ready) record.doubted = other.refuted.value_or(record.doubted);
   if (!site_.alone() && record.doubt == 0) begin_spell(record);  // of a new cluster
   note_quorum(record, disks_in_quorum());
+  if (!self.unvouched && !record.doubted) vouch_for_restore(record, site_.own.name);
   if (record != self.disk) store(record);
   if (self.unvouched || record.doubted || is_overwritten_) return;
   // Anew at each start, or a restore that skips unchanged files, as rsync does, would keep it.

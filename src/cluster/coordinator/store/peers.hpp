@@ -54,8 +54,10 @@ struct Greeting {
   Index key_stage = 0;
   std::optional<std::uint64_t> key_cluster;
   std::set<std::string> key_leaves_out;
-  bool has_wrong_key = false;  // so it would shut workers out, or let others in, if it led
-  double backlog = 0;          // seconds for which a heartbeat waits to be read
+  std::string key_name;                // of the one that it calls with
+  std::set<std::string> dropped_keys;  // their names
+  bool has_wrong_key = false;          // so it would shut workers out, or let others in, if it led
+  double backlog = 0;                  // seconds for which a heartbeat waits to be read
   // As in moves.hpp. Once it is stuck without a quorum: whether its etcd lists it at another
   // address.
   std::optional<bool> has_moved;
@@ -155,6 +157,7 @@ class Peers {
   Seconds greet(const std::string& name, HttpsClient& client);
   bool needs_workers() const;
   Disks disks_in_quorum() const;
+  Disks disks_of(const std::function<bool(const Greeting&)>& passes) const;
   // Gives the time, from which a disk that hangs is timed.
   double begin_writing();
   void note_failed_write(const std::exception& error);

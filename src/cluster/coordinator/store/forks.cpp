@@ -1,0 +1,75 @@
+#include "cluster/coordinator/store/forks.hpp"
+
+#include <algorithm>
+
+namespace millrace::coordinator {
+namespace {
+
+constexpr std::size_t kMostRestores = 100;
+
+void add(DiskRecord& record, Index spell, const Restore& restore) {
+  record.restores.emplace(spell, restore).first->second.is_vouched_for |= restore.is_vouched_for;
+  if (record.restores.size() > kMostRestores) record.restores.erase(record.restores.begin());
+}
+
+bool is_left_behind(const DiskRecord& record, const std::string& name, Index spell,
+                    const Restore& restore) {
+  const bool may_have_forgotten =
+      record.restores.size() == kMostRestores && spell < record.restores.begin()->first;
+  // 0.4.0 took only the spell.
+  if (may_have_forgotten || record.restores.contains(spell) || record.spells.contains(spell))
+    return false;
+  if (restore.name == name) return record.age > restore.age;
+  return record.witnessed.contains(restore.name) && record.witnessed.at(restore.name) > restore.age;
+}
+
+bool has_left_behind(const DiskRecord& restored, const Disks::value_type& other) {
+  return std::ranges::any_of(restored.restores, [&](const auto& each) {
+    return each.second.is_vouched_for &&
+           is_left_behind(other.second, other.first, each.first, each.second);
+  });
+}
+
+}  // namespace
+
+void note_restore(DiskRecord& record, const std::string& name) {
+  if (std::ranges::none_of(record.restores, [&](const auto& each) {
+        return each.second == Restore{name, record.age};
+      }))
+    add(record, record.doubt, {name, record.age});
+}
+
+void vouch_for_restore(DiskRecord& record, const std::string& name) {
+  for (auto& [spell, restore] : record.restores)
+    if (restore.name == name) restore.is_vouched_for = true;
+}
+
+// It takes back no note of its own that it dropped with its records, or it would vouch for that.
+void meet_restores(DiskRecord& record, const std::string& name, const DiskRecord& other,
+                   bool share_a_quorum) {
+  for (const auto& [spell, restore] : other.restores)
+    if ((restore.is_vouched_for || restore.name != name) &&
+        (share_a_quorum || !is_left_behind(record, name, spell, restore)))
+      add(record, spell, restore);
+}
+
+void adopt_restores(DiskRecord& record, const std::string& name, const Disks& others) {
+  std::erase_if(record.restores, [&](const auto& each) {
+    return each.second.is_vouched_for || each.second.name == name;
+  });
+  for (const auto& other : others) meet_restores(record, name, other.second, true);
+}
+
+bool have_forked(const Disks::value_type& one, const Disks::value_type& other) {
+  return has_left_behind(one.second, other) || has_left_behind(other.second, one);
+}
+
+bool is_outnumbered(const std::string& name, const Disks& disks, Index majority) {
+  Index with = 0, against = 0;
+  for (const auto& other : disks)
+    if (other.second.age > 0 && !other.second.joining)
+      ++(have_forked(*disks.find(name), other) ? against : with);
+  return against > 0 && with < majority;
+}
+
+}  // namespace millrace::coordinator
