@@ -38,7 +38,7 @@ def etcds_of(nodes):
 
 @pytest.mark.parametrize("count, newer, backups_ran, seed, is_of_0_4", [
     (3, 1, False, 0, False), (3, 1, True, 1, False), (3, 2, True, 4, False), (5, 1, True, 3, False),
-    (3, 1, True, 2, True)])
+    (3, 1, True, 2, True), (3, 1, "without waiting", 5, False)])
 def test_newer_folders_prevail_over_backups_that_no_worker_has_seen(
     start_cluster, case, tmp_path, count, newer, backups_ran, seed, is_of_0_4
 ):
@@ -61,6 +61,10 @@ def test_newer_folders_prevail_over_backups_that_no_worker_has_seen(
         shutil.rmtree(tmp_path / "backup")
         if backups_ran:
             nodes.start(*names)
+            if backups_ran == "without waiting":
+                nodes.wait_for_refusal("--keep-saves")
+                cluster.command("cluster", "accept-loss", "--keep-saves")
+                wait_until_all_pass(nodes, "vouched_age", 4, beyond=newest)
             wait_until_all_pass(nodes, "age", 2, beyond=newest)
             nodes.kill(*names)
         for name in names[:newer]:
@@ -74,6 +78,23 @@ def test_newer_folders_prevail_over_backups_that_no_worker_has_seen(
         nodes.start(*nodes.workers)
         nodes.wait_for_all()
         assert cluster.watch(job) == rows
+
+
+def test_a_newer_folder_prevails_though_it_has_started_beside_an_empty_one(start_cluster, tmp_path):
+    with Nodes(start_cluster(workers=1, coordinators=3)) as nodes:
+        newer, restored, empty = nodes.coordinators
+        wait_until_all_pass(nodes, "vouched_age", 0)
+        nodes.kill(restored)
+        shutil.copytree(nodes.data(restored), tmp_path / "backup")
+        nodes.start(restored)
+        wait_until_all_pass(nodes, "vouched_age", 3)
+        nodes.kill(*nodes.coordinators)
+        nodes.put_back(restored, tmp_path / "backup")
+        shutil.rmtree(nodes.data(empty))
+        nodes.start(newer, empty)
+        wait_until(lambda: etcds_of(nodes))
+        nodes.start(restored)
+        nodes.wait_for_all()
 
 
 def test_a_doubted_disk_does_not_overwrite_backups_from_its_doubt_that_have_gone_on(

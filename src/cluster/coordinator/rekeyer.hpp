@@ -29,7 +29,7 @@ class Rekeyer {
   // Has keys replaced until the cluster has one of that generation. The nodes in `without` are not
   // waited for, and get no new key.
   // If it `admits`, the workers that have joined during an unfinished change get one too.
-  void ask(Index generation, std::set<NodeName> without, bool admits = false);
+  void ask(Index generation, std::set<NodeName> without, bool admits);
   // At kRingPath.
   HttpResponse answer_peer(const IncomingRequest& request) const;
   // As in docs/development/http-api.md.

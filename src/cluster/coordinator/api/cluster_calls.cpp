@@ -119,7 +119,8 @@ HttpResponse accept_loss(const Call& call) {
 HttpResponse rekey(const Call& call) {
   if (!call.administrator) throw HttpError(403, "only the administrator may replace node.key");
   if (const Json body = json_body(call.request); body.contains("generation"))
-    call.rekeyer.ask(body["generation"], body.value("without", std::set<NodeName>()));
+    call.rekeyer.ask(body["generation"], body.value("without", std::set<NodeName>()),
+                     body.value("admit", false));
   return json_response(call.rekeyer.progress());
 }
 

@@ -10,6 +10,7 @@
 #include "base/json.hpp"
 #include "cluster/coordinator/store/etcd_process.hpp"
 #include "cluster/coordinator/store/file_store.hpp"
+#include "cluster/coordinator/store/forks.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -203,7 +204,8 @@ std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& di
   for (const std::string& name : names) {
     DiskAges seen = disks.at(name).witnessed;
     if (std::ranges::all_of(disks, [&](const auto& other) {
-          return !other.second.doubted || seen[other.first] + kAgeLag >= other.second.vouched_age;
+          return !other.second.doubted || seen[other.first] + kAgeLag >= other.second.vouched_age ||
+                 has_left_behind(other.second, *disks.find(name));
         }))
       return {name};
   }

@@ -60,7 +60,8 @@ void remove_stamps_but(const Site& site, Index kept);
 
 // Doubted disks go on ageing, so ages alone would take the newer folders for old ones when they are
 // put back. Of `disks`, by name, these are the ones that the doubted must give way to: a majority,
-// or else one that has seen all that was ever vouched for on the doubted. Empty if there are none.
+// or else one that has seen all that was ever vouched for on the doubted, or more than the backups
+// that they come from. Empty if there are none.
 std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& disks,
                                      Index majority);
 

@@ -23,14 +23,14 @@ bool is_left_behind(const DiskRecord& record, const std::string& name, Index spe
   return record.witnessed.contains(restore.name) && record.witnessed.at(restore.name) > restore.age;
 }
 
+}  // namespace
+
 bool has_left_behind(const DiskRecord& restored, const Disks::value_type& other) {
   return std::ranges::any_of(restored.restores, [&](const auto& each) {
     return each.second.is_vouched_for &&
            is_left_behind(other.second, other.first, each.first, each.second);
   });
 }
-
-}  // namespace
 
 void note_restore(DiskRecord& record, const std::string& name) {
   if (std::ranges::none_of(record.restores, [&](const auto& each) {

@@ -20,6 +20,8 @@ void meet_restores(DiskRecord& record, const std::string& name, const DiskRecord
 // For a disk that is about to fetch the others' records.
 void adopt_restores(DiskRecord& record, const std::string& name, const Disks& others);
 
+bool has_left_behind(const DiskRecord& restored, const Disks::value_type& other);
+// Whether either has.
 bool have_forked(const Disks::value_type& one, const Disks::value_type& other);
 // Whether it has forked from another, and no majority is on its side.
 bool is_outnumbered(const std::string& name, const Disks& disks, Index majority);

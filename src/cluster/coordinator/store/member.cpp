@@ -46,6 +46,15 @@ Disks disks_after_verdicts(const Peers& peers) {
   return disks;
 }
 
+// One that has just given way is empty, but may still say that it is ready.
+bool have_undoubted_quorum(const Peers& peers, const Disks& disks) {
+  return std::ranges::any_of(peers.answering(), [&](const auto& other) {
+    const auto disk = disks.find(other.first);
+    return other.second.ready && has_taken_part(other) && disk != disks.end() &&
+           !disk->second.doubted;
+  });
+}
+
 bool has_etcd_data(const Site& site) {
   return std::filesystem::exists(etcd_folder(site) / "member" / "wal");
 }
@@ -184,7 +193,8 @@ Seconds EtcdMember::supervise() {
     process_.reset();
     rejoins_ = true;
   }
-  if (process_ && !peers_.own().has_quorum() && is_on_a_losing_fork()) process_.reset();
+  if (process_ && !peers_.own().has_quorum() && (is_on_a_losing_fork() || has_started_too_soon()))
+    process_.reset();
   if (process_ && !site_.alone()) fit_elections_to_disks();
   if (process_ && !site_.alone()) check_addresses();
   const double now = monotonic_seconds();
@@ -409,12 +419,7 @@ bool EtcdMember::awaits_newer_disks() {
   const DiskRecord& own = disks.at(site_.own.name);
   if (peers_.own().disk.doubted && !own.doubted) peers_.lift_doubt();
   const std::vector<std::string> newer = newer_disks(disks, site_.majority());
-  // One that has just given way is empty, but may still say that it is ready.
-  const bool have_quorum = std::ranges::any_of(peers_.answering(), [&](const auto& other) {
-    const auto disk = disks.find(other.first);
-    return other.second.ready && has_taken_part(other) && disk != disks.end() &&
-           !disk->second.doubted;
-  });
+  const bool have_quorum = have_undoubted_quorum(peers_, disks);
   const bool is_newer =
       !have_quorum && has_etcd_data(site_) && std::ranges::count(newer, site_.own.name) > 0;
   const bool is_sole = std::ssize(newer) < site_.majority();
@@ -436,6 +441,14 @@ bool EtcdMember::awaits_newer_disks() {
         "all of them must be up, and any with those records that has run on must be started again",
         fmt::join(newer, " and ")));
   return true;
+}
+
+bool EtcdMember::has_started_too_soon() const {
+  if (voting_ || peers_.own().sole_survivor || peers_.count(&Greeting::sole_survivor) > 0)
+    return false;
+  const Disks disks = disks_after_verdicts(peers_);
+  return std::ranges::count(newer_disks(disks, site_.majority()), site_.own.name) > 0 &&
+         !have_undoubted_quorum(peers_, disks);
 }
 
 bool EtcdMember::is_on_a_losing_fork() const {

@@ -35,6 +35,8 @@ class EtcdMember {
   bool is_replaced();
   // Whether its start must wait until some disks have given way to others.
   bool awaits_newer_disks();
+  // Whether disks that must give way to this one have appeared since its etcd started.
+  bool has_started_too_soon() const;
   bool is_on_a_losing_fork() const;
   void give_way();
   void fit_elections_to_disks();
