@@ -126,7 +126,8 @@ HttpResponse wind_down(const Call& call) {
 HttpResponse rekey(const Call& call) {
   if (!call.administrator) throw HttpError(403, "only the administrator may replace node.key");
   if (const Json body = json_body(call.request); body.contains("generation"))
-    call.rekeyer.ask(body["generation"], body.value("without", std::set<NodeName>()));
+    call.rekeyer.ask(body["generation"], body.value("without", std::set<NodeName>()),
+                     body.value("admit", false));
   return json_response(call.rekeyer.progress());
 }
 

@@ -10,6 +10,7 @@
 #include "base/json.hpp"
 #include "cluster/coordinator/store/etcd_process.hpp"
 #include "cluster/coordinator/store/file_store.hpp"
+#include "cluster/coordinator/store/forks.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -124,8 +125,9 @@ void move_aside(const Site& site, const Path& etcd_data) {
 
 }  // namespace
 
+MILLRACE_JSON(Restore, name, age, is_vouched_for)
 MILLRACE_JSON(DiskRecord, owner, age, witnessed, workers, joining, doubted, doubt, spells,
-              shared_doubts, vouched_age, stamp, witnessed_vouched, upgraded_age, heir)
+              shared_doubts, vouched_age, stamp, witnessed_vouched, upgraded_age, heir, restores)
 
 std::optional<DiskRecord> read_disk_record(const Site& site) {
   const Path file = record_file(site);
@@ -193,10 +195,17 @@ std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& di
     if (!disk.doubted && !disk.joining && disk.age > 0 && disk.age >= known[name])
       names.push_back(name);
   if (std::ssize(names) >= majority) return names;
+  // One that was down while another went on has seen less.
+  std::ranges::stable_sort(names, std::greater(), [&](const std::string& name) {
+    Index ages = disks.at(name).vouched_age;
+    for (const auto& [other, age] : disks.at(name).witnessed_vouched) ages += age;
+    return ages;
+  });
   for (const std::string& name : names) {
     DiskAges seen = disks.at(name).witnessed;
     if (std::ranges::all_of(disks, [&](const auto& other) {
-          return !other.second.doubted || seen[other.first] + kAgeLag >= other.second.vouched_age;
+          return !other.second.doubted || seen[other.first] + kAgeLag >= other.second.vouched_age ||
+                 has_left_behind(other.second, *disks.find(name));
         }))
       return {name};
   }

@@ -25,11 +25,12 @@ struct Greeting {
   // The process that answers it at each other's address, by the owner of its disk.
   std::map<std::string, Index> reached;
   std::string data_dir;
-  bool ready = false;          // its etcd member has caught up and has a quorum
-  bool leading = false;        // or about to
-  bool sole_survivor = false;  // the administrator says that the other disks are gone
-  Index workers = 0;           // that have sent it heartbeats lately
-  double write_seconds = 0;    // the least that its last few durable writes took
+  bool ready = false;                   // its etcd member has caught up and has a quorum
+  bool leading = false;                 // or about to
+  bool sole_survivor = false;           // the administrator says that the other disks are gone
+  Index workers = 0;                    // that have sent it heartbeats lately
+  std::optional<Index> linked_workers;  // that have a link to it, if only to stand by
+  double write_seconds = 0;             // the least that its last few durable writes took
   DiskRecord disk;
   std::string build;
   Index store_format = 1;  // the newest that it reads
@@ -53,8 +54,10 @@ struct Greeting {
   Index key_stage = 0;
   std::optional<std::uint64_t> key_cluster;
   std::set<std::string> key_leaves_out;
-  bool has_wrong_key = false;  // so it would shut workers out, or let others in, if it led
-  double backlog = 0;          // seconds for which a heartbeat waits to be read
+  std::string key_name;                // of the one that it calls with
+  std::set<std::string> dropped_keys;  // their names
+  bool has_wrong_key = false;          // so it would shut workers out, or let others in, if it led
+  double backlog = 0;                  // seconds for which a heartbeat waits to be read
   // As in moves.hpp. Once it is stuck without a quorum: whether its etcd lists it at another
   // address.
   std::optional<bool> has_moved;
@@ -63,6 +66,7 @@ struct Greeting {
   bool has_slow_disk() const { return write_seconds >= 0.3; }
   bool is_much_faster_than(const Greeting& other) const;
   bool hears_workers_that_miss(const Greeting& leader) const;
+  bool reaches_more_workers_than(const Greeting& leader) const;
   bool has_quorum() const { return ready || has_damaged_head; }
   bool is_damaged() const { return has_damaged_head || has_sound_entries == false; }
   // What is wrong with it, for people. Empty if nothing is.
@@ -153,6 +157,7 @@ class Peers {
   Seconds greet(const std::string& name, HttpsClient& client);
   bool needs_workers() const;
   Disks disks_in_quorum() const;
+  Disks disks_of(const std::function<bool(const Greeting&)>& passes) const;
   // Gives the time, from which a disk that hangs is timed.
   double begin_writing();
   void note_failed_write(const std::exception& error);
