@@ -31,6 +31,10 @@ constexpr double kFewestTurnovers = kTurnoversInABatch * kFewestBatches;
 // Plumes forget about as quickly as eddies whose friction velocity is this part of their speed.
 constexpr double kTurnoversOfPlumes = 0.3;
 
+// Shear alone gives a mean square of v of about half the wall stress. Convection's rolls followed a
+// shear at up to twice that stress, and at five times they turned as they pleased.
+constexpr double kStirOfFreeRolls = 3;
+
 // A shorter run is all start, and has nothing better to average.
 constexpr double kFewestTurnoversToCut = 2;
 // A later cut must be this much better, or chance would often throw most of a run away.
@@ -88,6 +92,7 @@ class Judge {
     if (places_.empty())
       return {.held = settings_,
               .is_sheared = is_sheared(settings_, settings_),
+              .has_free_rolls = !is_sheared(settings_, settings_),
               .verdict = "Not converged: there are no samples yet."};
     totals_.reserve(places_.size());
     for (const Index place : places_) totals_.push_back(own_.totals(place, windows_.all[place]));
@@ -96,12 +101,14 @@ class Judge {
     average_from(0);
     const bool may_cut = !span.from && !settings_.statistics.start_time;
     if (may_cut && found_.turnovers >= kFewestTurnoversToCut) leave_out_transient();
+    found_.has_free_rolls = has_free_rolls();
     measure_errors();
     find_ramped_scalars();
     is_frozen_ = is_frozen();
     found_.stress_balance_error = stress_balance_error();
     decide();
-    if (!sheared_) found_.friction_error.reset();
+    if (found_.has_free_rolls)
+      found_.friction_error = found_.bulk_error = found_.re_tau_error = std::nullopt;
     return found_;
   }
 
@@ -300,21 +307,31 @@ class Judge {
                       "noise, and a high enough Rayleigh number";
   }
 
-  // Under rotation about y, a free bulk and the friction swing together, for half an inertial
-  // period or until the friction has used the bulk up. Shorter batches are not independent.
+  bool has_free_rolls() const {
+    return !sheared_ || (course_.vv.mean(kept_) > kStirOfFreeRolls * stress_.mean(kept_) &&
+                         speed_of_plumes() > 0);
+  }
+
   Index count_batches() const {
     const Index most = std::min(
         {kMostBatches, kept_.size(), static_cast<Index>(found_.turnovers / kTurnoversInABatch)});
-    if (most < kFewestBatches) return 0;
+    return most < kFewestBatches ? 0 : most;
+  }
+
+  // Under rotation about y, a free bulk and the eddies swing together, for half an inertial period
+  // or until the friction has used the bulk up. The batches show that only in a span of many
+  // swings.
+  double widening_for_swing() const {
+    constexpr double kMost = 1.3, kFewSwings = 2, kManySwings = 6;
     const double coriolis = 2 * std::abs(settings_.flow.rotation[kV]);
-    if (coriolis == 0 || course_.free_bulks.size() < 2) return most;
+    if (coriolis == 0 || course_.free_bulks.size() < 2) return 1;
     const InPlane bulk{course_.free_bulks[0].series.mean(kept_),
                        course_.free_bulks[1].series.mean(kept_)};
     const double memory =
         std::min(std::numbers::pi / coriolis,
                  height_of(settings_.grid) * norm(bulk) / (friction_walls_ * stress_.mean(kept_)));
-    return static_cast<Index>(
-        std::clamp<double>(duration_ / memory, kFewestBatches, static_cast<double>(most)));
+    const double seen = (duration_ / memory - kFewSwings) / (kManySwings - kFewSwings);
+    return std::lerp(kMost, 1.0, std::clamp(seen, 0.0, 1.0));
   }
 
   // Whether the mean friction must balance the case's pressure gradient, and so is no result.
@@ -332,9 +349,10 @@ class Judge {
   }
 
   // Returns the error that the verdict then tests.
-  double use_batches(Index count, double widening = 1) {
-    const Estimator& estimator = found_.estimator = {pulse_, count, widening};
-    if (estimator.batches() == 0) return 0;
+  double use(const Estimator& estimator) {
+    found_.estimator = estimator;
+    const Index count = estimator.batches();
+    if (count == 0) return 0;
     if (sheared_)
       found_.wandering = {settings_, estimator, std::span(totals_).subspan(kept_.begin),
                           found_.total, duration_};
@@ -347,19 +365,23 @@ class Judge {
     return tested_error();
   }
 
+  double widening_for_stopping(Index batches) {
+    if (!settings_.time.until_converged || !windows_.allows_for_stopping) return 1;
+    const double error = use(Estimator(pulse_, batches).steadied());
+    if (!(error > 0)) return 1;
+    const Index count = std::min(kept_.size(), kShortBatchesInOne * batches);
+    const double margin =
+        kMarginOfFloor + kLackOfOneTurnover * static_cast<double>(count) / found_.turnovers;
+    return std::max(1.0, margin * use(Estimator(pulse_, count).steadied()) / error);
+  }
+
   void measure_errors() {
     if (!has_something_to_judge()) return;
     const double mean = judged_series().mean(kept_);
     if (kept_.size() > 1)
       found_.drift = judged_series().change(kept_) / ((sheared_ ? 2 : 1) * mean);
     const Index batches = count_batches();
-    if (const double error = use_batches(batches);
-        settings_.time.until_converged && windows_.allows_for_stopping && error > 0) {
-      const Index count = std::min(kept_.size(), kShortBatchesInOne * batches);
-      const double margin =
-          kMarginOfFloor + kLackOfOneTurnover * static_cast<double>(count) / found_.turnovers;
-      use_batches(batches, std::max(1.0, margin * use_batches(count) / error));
-    }
+    use({pulse_, batches, widening_for_swing() * widening_for_stopping(batches)});
     if (!sheared_ || !found_.friction_error) return;
     found_.re_tau_error = *found_.friction_error * found_.re_tau;
     for (Index batch = 0; batch < batches; ++batch)

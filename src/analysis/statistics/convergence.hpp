@@ -29,6 +29,7 @@ struct Convergence {
   Window total;
   Case held;  // with its timetables cut down to that span
   bool is_sheared = true;
+  bool has_free_rolls = false;  // whether it convects, with no shear that would line its rolls up
   std::optional<double> transient_end;  // if windows before this time were left out unasked
   Estimator estimator;                  // its pieces are the windows that have samples
   Wandering wandering;

@@ -1,8 +1,25 @@
+// journal/slow-means.md has the measurements behind the constants.
 #include "analysis/statistics/estimator.hpp"
 
 #include <cmath>
 
 namespace millrace::inline analysis {
+namespace {
+
+// Most flows have a faint memory that outlasts many batches, and that one run cannot see.
+constexpr double kForFaintMemory = 1.1;
+// What for_memory gives independent batches, in the mean.
+constexpr double kForUsualMemory = 1.2;
+
+// The widening for batches whose neighbours have that correlation, if it fades geometrically. It is
+// measured about their own mean, which hides more of it the stronger it is.
+double for_memory(double measured, double batches) {
+  if (!(measured > 0)) return 1;
+  const double correlation = std::min(measured * (1 + measured), 1 - 1 / (2 * batches));
+  return std::sqrt((1 + correlation) / (1 - correlation));
+}
+
+}  // namespace
 
 Estimator::Estimator(PulseFit pulse, Index batches, double widening)
     : pulse_(std::move(pulse)), gains_(pulse_.gains()), widening_(widening) {
@@ -25,13 +42,25 @@ Estimator Estimator::for_pieces(PulseFit pulse, double share) const {
   return {std::move(pulse), std::llround(share * static_cast<double>(batches())), widening_};
 }
 
+Estimator Estimator::steadied() const {
+  Estimator steady = *this;
+  steady.is_steadied_ = true;
+  return steady;
+}
+
 double Estimator::jackknife_error(std::span<const double> estimates) const {
   if (estimates.empty()) return std::nan("");
   const auto count = static_cast<double>(estimates.size());
-  double mean = 0, squares = 0;
+  double mean = 0, squares = 0, steps = 0;
   for (const double estimate : estimates) mean += estimate / count;
   for (const double estimate : estimates) squares += (estimate - mean) * (estimate - mean);
-  return widening_ * (for_few_ * std::sqrt(squares * (count - 1) / count));
+  for (std::size_t n = 1; n < estimates.size(); ++n)
+    steps += (estimates[n] - estimates[n - 1]) * (estimates[n] - estimates[n - 1]);
+  const double variance = squares * (count - 1) / count;
+  const double memory = is_steadied_ || variance == 0
+                            ? kForUsualMemory
+                            : for_memory(1 - steps / (2 * variance), count);
+  return widening_ * for_few_ * kForFaintMemory * memory * std::sqrt(variance);
 }
 
 }  // namespace millrace::inline analysis

@@ -12,6 +12,9 @@ class Estimator {
   Estimator(PulseFit pulse, Index batches, double widening = 1);
   // For other pieces, which cover that share of this span.
   Estimator for_pieces(PulseFit pulse, double share = 1) const;
+  // One that allows all numbers the same memory, and does not read it from each one's batches. Its
+  // errors scatter far less, so that the largest of very many is not one of chance.
+  Estimator steadied() const;
 
   const PulseFit& pulse() const { return pulse_; }
   Index batches() const { return std::ssize(gains_without_); }
@@ -22,7 +25,8 @@ class Estimator {
   std::span<const double> gains_without(Index batch) const { return gains_without_[batch]; }
 
   // The standard error of a number that is `without(batch)` if a batch is left out; or NaN. Twice
-  // the error covers the truth 95% of the time, with few batches too.
+  // the error covers the truth 95% of the time, also if the batches are few, or resemble their
+  // neighbours.
   double error_of(const auto& without) const {
     std::array<double, kMostWindows> estimates;
     for (Index batch = 0; batch < batches(); ++batch) estimates.at(batch) = without(batch);
@@ -37,6 +41,7 @@ class Estimator {
   std::vector<std::vector<double>> gains_without_;
   double widening_ = 1;
   double for_few_ = 1;  // a further widening, for the few degrees of freedom
+  bool is_steadied_ = false;
 };
 
 }  // namespace millrace::inline analysis

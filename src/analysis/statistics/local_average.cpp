@@ -99,9 +99,10 @@ void LocalAverage::choose_pieces(const Windows& windows) {
   std::vector<Window> totals;
   for (std::size_t n = 1; n < starts.size(); ++n)
     totals.push_back(total_of(pieces_.emplace_back(Range{starts[n - 1], starts[n]})));
-  estimator_ = whole_.estimator.for_pieces(
-      follows_pulsation() ? PulseFit(totals) : PulseFit(settings_, totals),
-      total_.weight / whole_.total.weight);
+  estimator_ = whole_.estimator
+                   .for_pieces(follows_pulsation() ? PulseFit(totals) : PulseFit(settings_, totals),
+                               total_.weight / whole_.total.weight)
+                   .steadied();
 }
 
 template <class Fit>
@@ -189,8 +190,12 @@ void LocalAverage::complete(const double* place, Index j) {
         whole_.wandering.shifts_of_velocity(settings_.grid.y(j), {means[kOfU], means[kOfW]});
     raise(kOfU, norm(InPlane{faster[0], veered[0]}));
     raise(kOfW, norm(InPlane{faster[1], veered[1]}));
-    for (Index n = 0, own = kOfP + 1; n < std::ssize(settings_.scalars); ++n, ++own)
+    const Index scalars = std::ssize(settings_.scalars);
+    for (Index n = 0, own = kOfP + 1; n < scalars; ++n, ++own) {
       raise(own, whole_.wandering.shift_of_scalar(n, means[own] - origin_of(settings_.scalars[n])));
+      const Index variance = std::ssize(quantities_) - 1 - (scalars - 1 - n) * kProductsOfScalar;
+      raise(variance, whole_.wandering.growth_of_variance(n) * means[variance]);
+    }
     for (const double error : std::span(errors, kComponents)) {
       largest_error_ = std::max(largest_error_, error);
       covers_phases_ &= batches() == 0 || !std::isnan(error);

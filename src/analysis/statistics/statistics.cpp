@@ -115,7 +115,7 @@ Statistics::Statistics(const Case& settings, Windows windows, ArraySource& array
     raise_errors_to_floors();
   }
   withhold_spoilt(quantities_);
-  if (!regime_.is_sheared) bulk_velocity_error_ = kUnknown;
+  if (!why_no_errors(convergence_).empty()) bulk_velocity_error_ = kUnknown;
 }
 
 void Statistics::withhold_spoilt(std::span<Quantity> quantities) const {
@@ -150,6 +150,10 @@ std::vector<std::vector<Quantity>> Statistics::wandered() const {
   const Case averaged = with_wind_of(total(), settings_);
   std::ranges::transform(ways, found.begin(),
                          [&](const Averages& way) { return quantities_of(way, averaged); });
+  for (Index n = 0; n < scalars; ++n)
+    for (Quantity& quantity : found[2 + n])
+      if (quantity.dimension.scalar == 2 && quantity.dimension.which_scalar == n)
+        for (double& value : quantity.values) value *= 1 + wandering.growth_of_variance(n);
   return found;
 }
 

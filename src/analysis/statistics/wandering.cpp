@@ -5,6 +5,7 @@
 
 #include "base/portable_math.hpp"
 #include "case/scales.hpp"
+#include "case/terms/forces.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -37,6 +38,20 @@ double reached_in(double memories) {
 
 InPlane turned(InPlane direction) { return {-direction[1], direction[0]}; }
 
+// What the turbines and the maps take more along `direction`, for each share that the speed gains.
+// A map's force takes no more, and where drags of both kinds act, the slower growth is the safe
+// one.
+double growth_of_drags(const Case& settings, const Window& span, InPlane thrust,
+                       InPlane direction) {
+  using terms::Forces;
+  const auto mapped = [&](Forces::Kind kind) {
+    return height_of(settings.grid) * Forces::mean(settings, kind, span.first_time, span.last_time);
+  };
+  const double drags =
+      dot(thrust, direction) + dot({mapped(Forces::kAlongX), mapped(Forces::kAlongZ)}, direction);
+  return (mapped(Forces::kLinearDrag) > 0 ? 1 : 2) * std::max(drags, 0.0);
+}
+
 }  // namespace
 
 Wandering::Wandering(const Case& settings, const Estimator& estimator,
@@ -50,7 +65,7 @@ Wandering::Wandering(const Case& settings, const Estimator& estimator,
   Means means{mean_of(totals, pieces, estimator.gains())};
   for (Index batch = 0; batch < estimator.batches(); ++batch)
     means.without_batch.push_back(mean_of(totals, pieces, estimator.gains_without(batch)));
-  measure_flow(settings, estimator, means, duration);
+  measure_flow(settings, estimator, means, duration, span);
   for (std::size_t number = 0; number < settings.scalars.size(); ++number)
     measure_scalar(settings, estimator, means, number, duration);
 }
@@ -58,7 +73,7 @@ Wandering::Wandering(const Case& settings, const Estimator& estimator,
 // The drag grows with the momentum at one rate along the flow, and at another across it. The rest
 // of the drag is noise, and moves the mean until those rates and the Coriolis force balance it.
 void Wandering::measure_flow(const Case& settings, const Estimator& estimator, const Means& means,
-                             double duration) {
+                             double duration, const Window& span) {
   const double height = height_of(settings.grid);
   const bool is_free = !settings.flow.bulk_velocity;
   const InPlane flow{means.all.flow[0] / height,
@@ -73,7 +88,8 @@ void Wandering::measure_flow(const Case& settings, const Estimator& estimator, c
     direction_ = {most[0] / norm(most), most[1] / norm(most)};
 
   const double momentum = height * speed_;
-  const double along = 2 * (friction + std::max(dot(means.all.thrust, direction_), 0.0)) / momentum;
+  const double along =
+      (2 * friction + growth_of_drags(settings, span, means.all.thrust, direction_)) / momentum;
   const double across = kVeerAtWall * friction / momentum;
   const double coriolis = is_free ? 2 * settings.flow.rotation[kV] : 0;
   const double determinant = along * across + coriolis * coriolis;
@@ -100,6 +116,7 @@ void Wandering::measure_scalar(const Case& settings, const Estimator& estimator,
   const double height = height_of(settings.grid);
   Scalar& found = scalars_.at(number);
   found.level = mean.sum / height;
+  found.spread = std::sqrt(std::max(mean.squares / height - found.level * found.level, 0.0));
   std::array<double, 2> rates{};
   for (const std::size_t side : {0, 1}) {
     const double difference = mean.wall_value.at(side) - found.level;
@@ -138,6 +155,18 @@ double Wandering::shift_of_scalar(Index number, double mean) const {
   for (const double wall : scalar.held)
     following = std::min(following, std::abs((mean - wall) / (scalar.level - wall)));
   return following * scalar.error;
+}
+
+// Its fluctuations go as its differences from the walls. Between two values, one gains what the
+// other loses.
+double Wandering::growth_of_variance(Index number) const {
+  const Scalar& scalar = scalars_.at(number);
+  double gain = 0, differences = 0;
+  for (const double wall : scalar.held) {
+    gain += std::copysign(scalar.error, scalar.level - wall);
+    differences += std::abs(scalar.level - wall);
+  }
+  return differences > 0 ? 2 * std::abs(gain) / std::max(differences, scalar.spread) : 0;
 }
 
 }  // namespace millrace::inline analysis

@@ -25,10 +25,13 @@ class Wandering {
   std::array<InPlane, 2> shifts_of_velocity(double y, InPlane mean) const;
   // Likewise for a scalar whose mean, about its origin, is that.
   double shift_of_scalar(Index number, double mean) const;
+  // The share by which that error changes the scalar's variance.
+  double growth_of_variance(Index number) const;
 
  private:
   struct Scalar {
     double level = 0, error = 0;  // of the mean over the volume
+    double spread = 0;            // the rms of its profile about that
     std::vector<double> held;     // the values on the walls that hold one
   };
   struct Means {
@@ -37,7 +40,7 @@ class Wandering {
   };
 
   void measure_flow(const Case& settings, const Estimator& estimator, const Means& means,
-                    double duration);
+                    double duration, const Window& span);
   void measure_scalar(const Case& settings, const Estimator& estimator, const Means& means,
                       std::size_t number, double duration);
 

@@ -33,14 +33,14 @@ void blank(std::vector<double>& numbers) { std::ranges::fill(numbers, std::nan("
 bool counts_wave_as_turbulence(const Case& settings) { return WallWave(settings, {}).travels(); }
 
 std::string_view why_no_errors(const Convergence& span) {
-  return span.is_sheared ? "" : kBecauseOfRolls;
+  return span.has_free_rolls ? kBecauseOfRolls : "";
 }
 
 void withhold(Quantity& quantity, const Case& settings, const Convergence& span) {
   if (counts_wave_as_turbulence(settings) && is_spoilt_by_wave(quantity.name)) {
     quantity.why_no_values = quantity.why_no_errors = kBecauseOfWave;
     blank(quantity.values);
-  } else if (!span.is_sheared) {
+  } else if (span.has_free_rolls) {
     quantity.why_no_errors = kBecauseOfRolls;
   } else {
     return;
@@ -52,7 +52,7 @@ void withhold(Quantity& quantity, const Case& settings, const Convergence& span)
 std::string remarks_on_withheld(const Case& settings, const Convergence& span) {
   std::string remarks;
   if (counts_wave_as_turbulence(settings)) remarks.append(" ").append(kBecauseOfWave);
-  if (span.batches() > 0 && !span.is_sheared) remarks.append(" ").append(kBecauseOfRolls);
+  if (span.batches() > 0 && span.has_free_rolls) remarks.append(" ").append(kBecauseOfRolls);
   return remarks;
 }
 

@@ -2,7 +2,6 @@
 #include "analysis/statistics/convergence.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -11,6 +10,7 @@
 #include "analysis/observed_run.hpp"
 #include "analysis/statistics/course.hpp"
 #include "case/case_file.hpp"
+#include "case/terms/forces.hpp"
 
 namespace millrace {
 namespace {
@@ -168,8 +168,9 @@ TEST(Convergence, ASlowTrendIsNeverConverged) {
   const auto trend = [](double now) { return 1 + 1e-4 * now; };
   EXPECT_FALSE(verdict_on(settings, 200, trend).converged);
   settings.statistics.start_time = 0;
+  settings.time.until_converged = 0.01;
   const Convergence found = verdict_on(settings, 200, trend);
-  EXPECT_LT(found.friction_error, 0.005);
+  EXPECT_LT(found.friction_error, 0.01);
   EXPECT_FALSE(found.converged);
   EXPECT_NEAR(found.drift.value(), 0.005, 5e-4);
 }
@@ -265,6 +266,19 @@ TEST(Convergence, AFluidThatNothingSetConvectingHasNotConverged) {
   EXPECT_THAT(found.verdict, HasSubstr("convection has not begun"));
 }
 
+TEST(Convergence, ErrorsAreWithheldUnlessAShearCanLineUpTheRollsOfConvection) {
+  Case settings = channel();
+  const auto has_errors = [&](double buoyancy, double vv) {
+    settings.scalars = {{.name = "s", .values = {1.001, -1.001}, .buoyancy = buoyancy}};
+    const Convergence found = verdict_on(settings, 40, steady, {.vv = [&](double) { return vv; }});
+    EXPECT_EQ(found.verdict == "Converged.", found.re_tau_error.has_value()) << found.verdict;
+    return found.re_tau_error.has_value();
+  };
+  EXPECT_FALSE(has_errors(1, 5));
+  EXPECT_TRUE(has_errors(1, 2));
+  EXPECT_TRUE(has_errors(-1, 5));
+}
+
 TEST(Convergence, StepsThatWereGivenUpAreNoTurnovers) {
   const Convergence found = verdict_on(channel(), 40, steady, {.gap = {5, 35}});
   EXPECT_NEAR(found.turnovers, 10, 1e-9);
@@ -303,9 +317,32 @@ TEST(Convergence, UnderAFixedGradientTheBulkVelocityIsTestedAndItsErrorCoversThe
   EXPECT_GT(refused, 0);
 }
 
+// Its drag grows only half as fast with the speed as a turbine's.
+TEST(Convergence, ABulkVelocityWandersTwiceAsFarAgainstALinearDrag) {
+  const auto error_with = [](const char* map, double thrust) {
+    Case settings = channel();
+    settings.flow.bulk_velocity.reset();
+    const CellMap uniform({{0, 1}, {0, 1}, {0, 1}}, std::vector{0.5F});
+    settings.own.edit<terms::Forces::Settings>().all.push_back({.maps = {{map, uniform}}});
+    Noise noise(1);
+    std::vector<Window> windows;
+    std::vector<WindowTotals> totals;
+    for (int time = 0; time < 16; ++time) {
+      windows.push_back(Window::of_sample(settings, time, 1));
+      totals.push_back(
+          {.flow = {2, 0}, .stress = {{{1e-3, 0}}}, .thrust = {thrust + (noise() - 1) / 10, 0}});
+    }
+    return Wandering(settings, {PulseFit(windows), 16}, totals, windows.back(), 16).speed_error();
+  };
+  const double usual = error_with("quadratic_drag", 1);
+  EXPECT_NEAR(error_with("linear_drag", 1) / usual, 2, 0.02);
+  // A map that pushes hides as much of the drags' thrust.
+  EXPECT_NEAR(error_with("force_x", 0) / usual, 1, 0.02);
+}
+
 // How often two errors cover a friction that remembers for that many turnovers.
 double cover_in_ekman_layer(double memory) {
-  constexpr unsigned kSeeds = 200;
+  constexpr unsigned kSeeds = 1000;
   Case settings = channel();
   settings.flow.bulk_velocity.reset();
   settings.flow.pressure_gradient = kFriction * kFriction;
@@ -321,12 +358,8 @@ double cover_in_ekman_layer(double memory) {
   return covered / kSeeds;
 }
 
-TEST(Convergence, AnEkmanLayersBatchesOutlastTheMemoryOfItsFriction) {
-  EXPECT_GT(cover_in_ekman_layer(5), 0.89);
-}
-
-TEST(Convergence, KnownIssueErrorsCoverAMemoryThatOutlastsTheLongestBatch) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cover_in_ekman_layer(20), 0.93), "cover_in_ekman_layer");
+TEST(Convergence, ErrorsCoverAMemoryThatOutlastsTheBatches) {
+  for (const double memory : {5, 20}) EXPECT_GT(cover_in_ekman_layer(memory), 0.93) << memory;
 }
 
 TEST(Convergence, TheTimeStillNeededIsAboutRight) {
@@ -339,8 +372,9 @@ TEST(Convergence, TheTimeStillNeededIsAboutRight) {
     const Convergence found = verdict_on(settings, 60, [&](double) { return noise(); });
     turnovers += (60 + found.time_needed.value() * kFriction) / 40;
   }
-  // The mean's variance is 0.02^2 times twice the memory, over the span.
-  EXPECT_NEAR(turnovers, 400, 80);
+  // The mean's variance is 0.02^2 times twice the memory, over the span. Errors allow a third more,
+  // for a memory that the batches do not show.
+  EXPECT_NEAR(turnovers / (1.33 * 1.33), 400, 80);
 }
 
 }  // namespace
