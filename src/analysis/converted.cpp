@@ -41,8 +41,9 @@ class Move {
 // A whole number of cells stays one, despite the division's rounding.
 double in_cells(double shift, double cell) {
   const double whole = std::round(shift / cell);
-  return std::abs(shift / cell - whole) <= kPositionRounding * std::abs(whole) ? whole
-                                                                               : shift / cell;
+  return std::abs(shift / cell - whole) <= kPositionRounding * std::max(std::abs(whole), 1.0)
+             ? whole
+             : shift / cell;
 }
 
 Move move_in_x(const Conversion& conversion, const Grid& grid, bool on_faces) {
@@ -142,11 +143,17 @@ void Converted::prepare_additions() {
       additions_[j][n] = c.mean_matrix[n][0] * u + c.mean_matrix[n][1] * w + c.uniform[n] +
                          c.sliding[n] * y + c.through[n] * 1.5 * (1 - y * y) + c.factor * back[n];
   }
-  for (const StokesLayer& layer : c.stokes_layers) {
+  for (std::size_t place = 0; const StokesLayer& layer : c.stokes_layers) {
+    const bool is_stored = place++ % 2 == 0;
     Wave wave{profile_of(layer, grid_, means)};
     if (layer.wavenumber == 0) {
-      for (Index j = 0; j < grid_.ny(); ++j)
-        additions_[j][layer.is_pulsation ? 0 : 1] += wave.across[j].imag();
+      // The parent's has been turned with the rest of its mean profile.
+      const int axis = layer.is_pulsation ? 0 : 1;
+      for (const int n : {0, 1}) {
+        const double share =
+            (n == axis ? 1 : 0) + (is_stored ? c.mean_matrix[n][axis] / c.factor : 0);
+        for (Index j = 0; j < grid_.ny(); ++j) additions_[j][n] += share * wave.across[j].imag();
+      }
       continue;
     }
     for (Index i = 0; i < grid_.nx; ++i)
@@ -166,8 +173,13 @@ void Converted::read_moved(const std::string& name, const View& into) {
   read_periodically(stored_, name, grid_, tile);
   for (Index j = into.box.y.begin; j < into.box.y.end; ++j)
     for (Index k = into.box.z.begin; k < into.box.z.end; ++k)
-      for (Index i = into.box.x.begin; i < into.box.x.end; ++i)
-        into(j, k, i) = x.of(i).of_part(tile.line(j, z.of(k).first), nodes.x);
+      for (Index i = into.box.x.begin; i < into.box.x.end; ++i) {
+        const Range lines = z.nodes_of({k, k + 1});
+        std::array<double, Cubic::kNodes> moved{};
+        for (Index n = 0; n < lines.size(); ++n)
+          moved[n] = x.of(i).of_part(tile.line(j, lines.begin + n), nodes.x);
+        into(j, k, i) = z.of(k).of_part(moved.data(), lines);
+      }
 }
 
 std::vector<Box> cells_to_start_from(const Grid& from, const Conversion& conversion,

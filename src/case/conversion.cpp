@@ -167,8 +167,9 @@ Conversion between_histories(const Case& parent, double time, const Case& child)
 }
 
 // The child's wave has the phase -k x, where the stored cells have `phase` - `wavenumber` x.
-double shift_onto_wave(double phase, double wavenumber) {
-  return std::remainder(phase, kFullTurn) / wavenumber;
+// Of the shifts that do so, this is the nearest to `wanted`.
+double shift_onto_wave(double phase, double wavenumber, double wanted) {
+  return wanted + std::remainder(phase - wavenumber * wanted, kFullTurn) / wavenumber;
 }
 
 // Both are laid on the field once it is turned and multiplied, and before its initial.scale.
@@ -205,8 +206,12 @@ void meet_place_and_walls(const Case& parent, double time, InPlane first, const 
   const Grid& grid = parent.grid;
   const bool is_tied = traits.tied_in_x;
   // A flow that millrace began is alike at every x, but a stored start may have held a wake or a
-  // spot.
-  if (is_tied || parent.initial.is_stored())
+  // spot. A user may also have added one to a file, as a new scalar or ahead of a new obstacle.
+  const bool may_be_edited = terms::traits_of(child).tied_in_x ||
+                             std::ranges::any_of(child.scalars, [&](const ScalarSettings& scalar) {
+                               return !stored_name_of(scalar, child, scalar_names(parent));
+                             });
+  if (is_tied || parent.initial.is_stored() || may_be_edited)
     conversion.shift = shift_into_place(first[0], grid.lx, grid.dx(), is_tied);
   conversion.shift_in_z = shift_into_place(first[1], grid.lz, grid.dz(), traits.tied_in_z);
   if (!walls_oscillate_alike(parent, child)) return;
@@ -217,7 +222,7 @@ void meet_place_and_walls(const Case& parent, double time, InPlane first, const 
       (before.amplitude * before.wavenumber > 0) != (after.amplitude * after.wavenumber > 0);
   conversion.shift = shift_onto_wave(
       before.phase - before.wavenumber * first[0] + (opposed ? std::numbers::pi : 0),
-      before.wavenumber);
+      before.wavenumber, conversion.shift);
 }
 
 // Near the inertial period, friction and the flow's age decide its swing under a gradient. That is
@@ -240,7 +245,7 @@ void meet_pulsation(const Case& parent, double time, const Case& child, Conversi
   Case heir = child;  // which begins as laminar as its parent is
   if (stays_laminar(parent)) heir.initial.kind = StartKind::laminar;
   StokesLayer before = layer_of_pulsation(parent, time), after = layer_of_pulsation(heir, 0);
-  if (resonates_unsettled(parent, time, time) || resonates_unsettled(heir, 0, time)) {
+  if (!can_estimate_pulsation(parent, time, child)) {
     if (!conversion.to_phase_0.empty()) return;
     before.amplitude = after.amplitude = 0;  // which records that the phase is not met
     return exchange_layers(before, after, child, conversion);
@@ -286,7 +291,7 @@ Conversion conversion_of_foreign(const Grid& from, double first_x, double first_
       .shift_in_z = shift_into_place(first_z, from.lz, from.dz(), traits.tied_in_z)};
   if (!traits.tied_in_x && has_wall_wave(child)) {
     const double wavenumber = child.walls.oscillation->wavenumber;
-    conversion.shift = shift_onto_wave(-wavenumber * first_x, wavenumber);
+    conversion.shift = shift_onto_wave(-wavenumber * first_x, wavenumber, conversion.shift);
   }
   return conversion;
 }
@@ -321,6 +326,10 @@ bool has_wall_wave(const Case& settings) {
 
 bool phase_depends_on_time(const Case& parent, const Case& child) {
   return walls_oscillate_alike(parent, child) || share_pulsation(parent, child);
+}
+
+bool can_estimate_pulsation(const Case& parent, double time, const Case& child) {
+  return !resonates_unsettled(parent, time, time) && !resonates_unsettled(child, 0, time);
 }
 
 bool factor_depends_on_time(const Case& parent, const Case& child) {

@@ -59,6 +59,9 @@ bool has_wall_wave(const Case& settings);
 bool phase_depends_on_time(const Case& parent, const Case& child);
 bool factor_depends_on_time(const Case& parent, const Case& child);
 
+// For cases that share a pulsation. If not, only a WayBack meets its phase.
+bool can_estimate_pulsation(const Case& parent, double time, const Case& child);
+
 // A conversion goes by the speed that the parent's case expects, but a flow that has become laminar
 // is far faster. A flow rate would take the excess off evenly, and leave backflow at the walls. So
 // where the child is held to its flow rate, a job's field is scaled down to it. `bulk` is what the

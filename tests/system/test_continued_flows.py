@@ -303,3 +303,89 @@ def test_a_plume_stays_in_its_place_once_its_source_is_gone(case, tmp_path):
     assert peak("first", initial=after("fed"), time=ONE_STEP) == pytest.approx(fed, abs=0.2)
     left = peak("left", initial=after("fed"), time=SOME_STEPS)
     assert peak("second", initial=after("left"), time=ONE_STEP) == pytest.approx(left, abs=0.11)
+
+
+def place_of(values, positions, length):
+    return np.angle(values @ np.exp(2j * np.pi * positions / length)) * length / (2 * np.pi)
+
+
+def one_step_from(case, tmp_path, path, **tables):
+    start = {"kind": "file", "path": str(path)}
+    millrace("run", case(**LAMINAR | tables | {"initial": start}, grid=GRID, time=ONE_STEP,
+                         scalars=[{"name": "c"}]), "--out", tmp_path / "child")
+    with h5py.File(tmp_path / "child/final.h5") as file:
+        return {key: file[key][:] for key in "cxz"}
+
+
+@pytest.mark.parametrize("tables, first_x, first_z", [
+    ({}, 0.0, -0.125), ({}, 0.3, 0.7), ({}, 0.0, 1e-16),
+    (oscillating(period=4.0, wavenumber=2.0), -np.pi, 0.0)])
+def test_a_foreign_puff_lies_where_its_coordinates_say(case, tmp_path, tables, first_x, first_z):
+    x_face, z_face = first_x + np.arange(32) * np.pi / 16, first_z + np.arange(12) / 4
+    faces = np.tanh(1.5 * np.linspace(-1, 1, 25)) / np.tanh(1.5)
+    u = np.tile(1.5 * (1 - faces[1:] * faces[:-1])[:, None, None], (1, 12, 32))
+    c = np.cos(x_face + np.pi / 32 - 1) + np.cos((z_face[:, None] + 1 / 8 - 1) * 2 * np.pi / 3)
+    path = write(tmp_path / "puff.h5", u=u, v=np.zeros((25, 12, 32)), w=0 * u, c=c + 3 + 0 * u,
+                 x_face=x_face, z_face=z_face)
+    tied = {"forces": [{"path": write(tmp_path / "a.h5", source=np.eye(12, 32))}]}
+    begun = one_step_from(case, tmp_path, path, **tables or tied)
+    assert place_of(begun["c"].mean((0, 1)), begun["x"], 2 * np.pi) == pytest.approx(1, abs=1e-3)
+    assert place_of(begun["c"].mean((0, 2)), begun["z"], 3) == pytest.approx(1, abs=1e-3)
+
+
+def test_a_puff_that_is_added_to_an_own_field_lies_where_its_x_says(case, tmp_path):
+    millrace("run", case(**LAMINAR, grid=GRID, time=SOME_STEPS), "--out", tmp_path / "parent")
+    with h5py.File(tmp_path / "parent/final.h5", "a") as file:
+        assert file["x_face"][0] > 0.3
+        file["c"] = 2 + np.cos(file["x"][:] - 1) + 0 * file["u"][:]
+    begun = one_step_from(case, tmp_path, tmp_path / "parent/final.h5")
+    assert place_of(begun["c"].mean((0, 1)), begun["x"], 2 * np.pi) == pytest.approx(1, abs=0.11)
+
+
+def test_a_stokes_layer_is_exchanged_in_a_mirrored_profile(follow):
+    def tables(rotation):
+        return {**oscillating(period=2.0), "grid": GRID | {"cells": [8, 24, 8]},
+                "flow": wind(1, 0, rotation)["flow"] | {"viscosity": 0.1}}
+
+    _, starts = follow(tables(1e-9) | {"initial": {"kind": "laminar"},
+                                       "time": {"steps": 825, "dt": 0.02}}, tables(-1e-9))
+    root = np.sqrt(1j * np.pi * 10)
+    for after in starts:
+        exact = 0.5 * (np.cosh(root * after["y"]) / np.cosh(root)).imag
+        assert np.abs(after["w"].mean((1, 2)) - exact).max() < 0.01
+
+
+def test_a_branch_is_judged_by_the_way_that_its_parent_flows_in_the_end(cluster, case):
+    def tables(rate, **more):
+        return case(**{"grid": GRID | {"cells": [8, 24, 8]}, "time": SOME_STEPS,
+                       "flow": {"viscosity": 0.05, "bulk_velocity": rate}} | more)
+
+    ahead = cluster.submit(tables(1.0, time={"steps": 10**9}))
+    parent = cluster.submit(tables([[0.1, 1.0], [0.3, -1.0]]), "--after", ahead)
+    start = {"kind": "job", "job": parent}
+    along, against = (cluster.submit(tables(rate, initial=start), "--after", parent)
+                      for rate in (-1.0, 1.0))
+    cluster.command("amend", ahead, "--set", "time.until_converged=0.1")
+    cluster.wait_for(along)
+    assert "turn_round" in str(cluster.wait_for(against, "failed"))
+    cluster.wait_for(cluster.submit(tables(-1.0, initial=start)))
+    assert "turn_round" in cluster.command("submit", tables(1.0, initial=start), status=2).stderr
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells that a plain channel's field was edited")
+def test_a_jet_that_is_added_to_an_own_field_lies_where_its_x_says(case, tmp_path):
+    millrace("run", case(**LAMINAR, grid=GRID, time=SOME_STEPS), "--out", tmp_path / "parent")
+    with h5py.File(tmp_path / "parent/final.h5", "a") as file:
+        file["w"][:] += 0.1 * np.cos(file["x"][:] - 1)
+    start = {"initial": {"kind": "file", "path": "parent/final.h5"}}
+    millrace("run", case(**LAMINAR | start, grid=GRID, time=ONE_STEP), "--out", tmp_path / "child")
+    with h5py.File(tmp_path / "child/final.h5") as file:
+        assert place_of(file["w"][12, 0], file["x"][:], 2 * np.pi) == pytest.approx(1, abs=0.11)
+
+
+def test_a_plan_promises_no_phase_that_only_a_record_could_meet(cluster, case):
+    tables = pulsed(0.01, 0.3, 2.0, viscosity=1e-3, rotation=[0.0, np.pi / 2, 0.0])
+    parent = cluster.submit(case(**tables, time=ONE_STEP))
+    said = cluster.command("plan", case(**tables, initial={"kind": "job", "job": parent})).stdout
+    assert "only if its job has recorded that phase" in " ".join(said.split())
+    cluster.wait_for(parent)

@@ -62,12 +62,13 @@ def test_a_power_law_loses_no_frame(case, tmp_path):
     require_no_guessed_frame(case, tmp_path, field, {"grid": grid, "flow": {"re_tau": 180}})
 
 
-def test_a_stokes_layer_loses_no_frame(case, tmp_path):
+@pytest.mark.parametrize("child", [{}, {"flow": {"re_tau": 180}}], ids=["pulsed", "steady"])
+def test_a_stokes_layer_loses_no_frame(case, tmp_path, child):
     tables = {"grid": {"size": [2.0, 2.0, 1.0], "cells": [8, 48, 8], "stretch": 1.0},
               "flow": {"re_tau": 180, "pulsation": {"amplitude": 100.0, "period": 1.0}}}
     field = final_field(tmp_path / "parent", **tables, initial=SYNTHETIC, time={"end_time": 1.75})
     write_cans(tmp_path / "start", field)
-    require_no_guessed_frame(case, tmp_path, field, tables)
+    require_no_guessed_frame(case, tmp_path, field, tables | child)
 
 
 @pytest.mark.parametrize("row, status", [

@@ -12,6 +12,8 @@ Case parent_of(Client& client, const Case& child) {
   Case parent = parse_begun_case(status.at("case").get<std::string>(),
                                  "the case of job " + child.initial.job);
   const Json& end = status.at("end").at("end_time");
+  parent.time.steps.reset();
+  if (status.at("state") != "finished") status.at("end").at("steps").get_to(parent.time.steps);
   parent.time.end_time =
       end.is_null() || status.at("state") == "finished" ? status.at("time") : end;
   return parent;
@@ -23,7 +25,9 @@ StartReport foresee_branch(const Case& parent, const Case& child) {
       share_pulsation(parent, child)
           ? conversion_between(without_pulsation(parent), time, 0, without_pulsation(child))
           : conversion_between(parent, time, 0, child);
-  require_stated_turn(conversion, child);
+  // The time of a last step is not known ahead.
+  if (time_in_parent(child) || !parent.time.steps || !factor_depends_on_time(parent, child))
+    require_stated_turn(conversion, child);
   conversion.shift = 0;
   conversion.stokes_layers.clear();
   StartReport report = report_on_branch(conversion, parent, child);
@@ -31,6 +35,8 @@ StartReport foresee_branch(const Case& parent, const Case& child) {
     report.changes.push_back(
         fmt::format("It is brought to the {} phase at time 0",
                     share_pulsation(parent, child) ? "pulsation's" : "walls'"));
+    if (share_pulsation(parent, child) && !can_estimate_pulsation(parent, time, child))
+      report.changes.back() += ", but only if its job has recorded that phase";
     report.is_converted = true;
   }
   if (factor_depends_on_time(parent, child))

@@ -191,7 +191,7 @@ Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> 
     const auto slip = [&](Index n) { return mean_of_both(grid, mean, n, 0, settings) - wanted; };
     const bool may_reach_wall =
         settings.initial.scale.value_or(1) * std::abs(offset) <= unresolved_swing(grid, settings) ||
-        (grid.ny() >= 3 && steepens_to_wall(grid, {slip(0), slip(1), slip(2)}));
+        sure_slip(grid, slip) == 0;
     if (!agrees && is_shown && !may_reach_wall &&
         std::abs(offset) <= kFastestFrame * range_of(grid, mean))
       return as_shown;

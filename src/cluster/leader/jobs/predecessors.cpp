@@ -99,12 +99,28 @@ Conversion conversion_for(const Cluster& cluster, const JobSpec& spec) {
   return conversion;
 }
 
+void require_turn_of_branch(const Conversion& conversion, const Case& child,
+                            std::string_view more = "") {
+  try {
+    require_stated_turn(conversion, child);
+  } catch (const BadInput& error) {
+    fail<BadInput>("cannot start from job {}: {}{}", child.initial.job, error.what(), more);
+  }
+}
+
 void release(Cluster& cluster, Job& job) {
   JobSpec spec = job.spec();
-  if (starts_from_predecessor(spec)) start_from_parent(cluster, spec);
+  const bool is_branch = starts_from_predecessor(spec);
+  if (is_branch) start_from_parent(cluster, spec);
   spec.after.clear();
   job.next.spec = std::make_shared<const JobSpec>(std::move(spec));
   cluster.touch(job.id);
+  // Only now is the way known in which a changing drive has left the flow.
+  const Case& child = job.spec().settings;
+  if (is_branch &&
+      factor_depends_on_time(cluster.jobs.at(child.initial.job).spec().settings, child))
+    require_turn_of_branch(job.spec().conversion.value(), child,
+                           ". Resuming this job turns the field round");
 }
 
 }  // namespace
@@ -142,7 +158,8 @@ void convert_earlier_branches(Cluster& cluster) {
   }
 }
 
-void require_fit_to_parent(const Cluster& cluster, const Case& child) {
+void require_fit_to_parent(const Cluster& cluster, const JobSpec& spec) {
+  const Case& child = spec.settings;
   if (child.initial.kind != StartKind::job) return;
   const Case& parent = cluster.jobs.at(child.initial.job).spec().settings;
   if (const auto time = time_in_parent(child))
@@ -150,11 +167,10 @@ void require_fit_to_parent(const Cluster& cluster, const Case& child) {
   for (const ScalarSettings& scalar : child.scalars)
     if (!stored_name_of(scalar, child, scalar_names(parent)))
       require_working_buoyancy(child, scalar);
-  try {
-    require_stated_turn(conversion_between(parent, 0, 0, child), child);
-  } catch (const BadInput& error) {
-    fail<BadInput>("cannot start from job {}: {}", child.initial.job, error.what());
-  }
+  if (spec.conversion)
+    require_turn_of_branch(*spec.conversion, child);
+  else if (!factor_depends_on_time(parent, child))
+    require_turn_of_branch(conversion_between(parent, 0, 0, child), child);
 }
 
 std::optional<StartReport> start_report_of(const JobSpec& spec) {

@@ -15,8 +15,8 @@ void start_from_parent(Cluster& cluster, JobSpec& spec, std::optional<Index> sha
 void convert_earlier_branches(Cluster& cluster);
 
 // For a new job, whose parent must exist: throws BadInput if a buoyant scalar that it does not
-// inherit could never vary, or if its field would be turned round unasked.
-void require_fit_to_parent(const Cluster& cluster, const Case& child);
+// inherit could never vary, or if its field is known to be turned round unasked.
+void require_fit_to_parent(const Cluster& cluster, const JobSpec& spec);
 
 // JobSpec::start_report, or what a branch that an earlier release accepted still shows of it.
 std::optional<StartReport> start_report_of(const JobSpec& spec);

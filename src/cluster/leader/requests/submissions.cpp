@@ -89,7 +89,7 @@ Json submit(Cluster& cluster, const Request& request) {
   require_predecessor(cluster, spec);
   if (!starts_from_predecessor(spec) && (!dry_run || spec.settings.initial.kind != StartKind::file))
     choose_start(cluster, request, spec);
-  require_fit_to_parent(cluster, spec.settings);
+  require_fit_to_parent(cluster, spec);
   spec.wanted = wanted_workers(spec.settings, std::ssize(healthy_workers(cluster)));
   count_workers(cluster, spec);
   const JobId id = std::to_string(cluster.ledger.next_job);
