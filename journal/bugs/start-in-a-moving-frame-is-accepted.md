@@ -13,5 +13,6 @@ not theirs. The first try refused a coarse Ekman layer, which overshoots, so und
 **Test.** `test_a_field_in_a_moving_frame_is_refused`.
 
 **Slow frames.** One under 2% of the speed passed at first. Now one over 0.1% is refused if polynomials through two to seven planes
-agree on it. Along x, u must also run past the walls, with no flow rate to make up for it. Asking for a level w missed real fields. Where they disagree, the same values
+agree on it. Along x, u must also run past the walls, with no flow rate to make up for it. Along z, the bulk must move
+about as fast: without that, a sine that did not quite meet its walls was refused. Asking for a level w missed real fields. Where they disagree, the same values
 are a sound field on coarse cells. `test_a_field_in_a_slow_frame_is_refused` has both sides, and expects the last to fail.

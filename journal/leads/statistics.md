@@ -35,3 +35,4 @@ are in `test_foreign_starts.py`, `test_scaled_starts.py` and `test_cans_starts.p
 | A large, long pulsed run with obstacles may be called laminar | Not run. By the scatter in a small box, it would take one of 60 by 20 and some 400 turnovers. The limit now falls with the area and the windows' length. `TheSmallScatterOfManyEddiesIsNoLaminarFlow` in `repetition_test.cpp` |
 | `until_converged` waits long for a local average's 1% | True, and as the manual says. Until then that average's errors are above its limit, and `end_time` still ends the job |
 | A force on `x_face`, or beside a stray `xc` or `size`, is refused | True, and meant. Each could be a misplaced or misnamed map, and the message gives the remedy |
+| A scalar whose wall flux has died away has values of 1e10 in wall units | No bug. Its unit is that flux, and the ratio grows smoothly as the flux fades, so no limit would part the true ones from the rest |

@@ -215,7 +215,7 @@ void meet_place_and_walls(const Case& parent, double time, InPlane first, const 
     conversion.shift = shift_into_place(first[0], grid.lx, grid.dx(), is_tied);
   conversion.shift_in_z = shift_into_place(first[1], grid.lz, grid.dz(), traits.tied_in_z);
   if (!walls_oscillate_alike(parent, child)) return;
-  const StokesLayer before = layer_of_walls(parent, time), after = layer_of_walls(child, 0);
+  StokesLayer before = layer_of_walls(parent, time), after = layer_of_walls(child, 0);
   if (is_tied || !has_wall_wave(parent)) return exchange_layers(before, after, child, conversion);
   // A sine that runs the other way, or has the other sign, is the same half a wave further on.
   const bool opposed =
@@ -223,6 +223,14 @@ void meet_place_and_walls(const Case& parent, double time, InPlane first, const 
   conversion.shift = shift_onto_wave(
       before.phase - before.wavenumber * first[0] + (opposed ? std::numbers::pi : 0),
       before.wavenumber, conversion.shift);
+  // The layer that has been moved may still not be the child's, which must fit the stored box.
+  const double factor = conversion.factor * child.initial.scale.value_or(1);
+  const bool is_as_long = std::abs(before.wavenumber) == std::abs(after.wavenumber);
+  const bool is_as_strong = std::abs(factor * before.amplitude) == std::abs(after.amplitude) &&
+                            before.frequency_over_viscosity == after.frequency_over_viscosity;
+  if (is_as_long ? is_as_strong : grid.lx != child.grid.lx) return;
+  before.phase -= before.wavenumber * (first[0] + conversion.shift);
+  exchange_layers(before, after, child, conversion);
 }
 
 // Near the inertial period, friction and the flow's age decide its swing under a gradient. That is

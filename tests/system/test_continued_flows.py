@@ -58,6 +58,24 @@ def test_a_flow_keeps_its_place_on_the_walls_wave(follow, period, child):
         assert after["wall_power"] == pytest.approx(before["wall_power"], rel=2e-3)
 
 
+@pytest.mark.parametrize("rate, wavenumber", [(2.0, 1.0), (1.0, 2.0)])
+def test_a_flow_gets_the_layer_of_its_new_wave_and_drive(follow, case, tmp_path, rate, wavenumber):
+    def tables(rate, wavenumber):
+        return {**oscillating(period=2.0, wavenumber=wavenumber), "initial": {"kind": "laminar"},
+                "flow": {"viscosity": 0.1, "bulk_velocity": rate},
+                "grid": GRID | {"cells": [32, 24, 8]}}
+
+    def wave_in(field):
+        return field["w"][:, 0] @ np.exp(1j * np.outer(field["x"][:], [1, 2])) / 16
+
+    child = tables(rate, wavenumber)
+    millrace("run", case(**child, time={"steps": 800, "dt": 0.02}), "--out", tmp_path / "whole")
+    _, starts = follow(tables(1.0, 1.0) | {"time": {"steps": 830, "dt": 0.02}}, child)
+    with h5py.File(tmp_path / "whole/final.h5") as file:
+        for after in starts:
+            assert np.abs(wave_in(after) - wave_in(file)).max() < 0.02
+
+
 def test_a_flow_over_oscillating_walls_is_brought_to_their_first_phase(follow, tmp_path):
     tables = {**oscillating(period=2.0), "flow": {"re_bulk": 20}, "initial": {"kind": "laminar"},
               "grid": {**GRID, "cells": [8, 24, 8]}}

@@ -255,11 +255,11 @@ def test_a_scalars_variance_is_as_unsure_as_the_square_of_its_mean(tmp_path):
     run = Run(tmp_path, **SMALL, flow={"re_bulk": 2200}, solver={"precision": "mixed"},
               scalars=[{"name": "c", "bottom_value": 0.0, "source": 0.01}],
               time={"end_time": 1800.0}, statistics={"start_time": 1200.0, "averages": ALONG_X})
-    shares = np.sort(run.planes["errors/scalars/c/variance"] / run.planes["scalars/c/variance"])
-    floor = shares[0]
-    assert shares[1] == pytest.approx(floor, rel=1e-9) and floor > 0.01
     local = run.read("averages_1.h5")
-    assert (local["scalars_c_variance_error"] > 0.999 * floor * local["scalars_c_variance"]).all()
+    shares = np.sort(local["scalars_c_variance_error"] / local["scalars_c_variance"], axis=None)
+    assert shares[5] == pytest.approx(shares[0], rel=1e-9) and shares[0] > 0.01
+    assert (run.planes["errors/scalars/c/variance"]
+            > 0.999 * shares[0] * run.planes["scalars/c/variance"]).all()
 
 
 def test_the_verdict_holds_for_the_averages_too_wherever_it_is_shown(start_cluster, case, tmp_path):

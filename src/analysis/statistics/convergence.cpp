@@ -365,10 +365,9 @@ class Judge {
     return tested_error();
   }
 
-  double widening_for_stopping(Index batches) {
-    if (!settings_.time.until_converged || !windows_.allows_for_stopping) return 1;
-    const double error = use(Estimator(pulse_, batches).steadied());
-    if (!(error > 0)) return 1;
+  // `error` is the steadied one of those batches.
+  double widening_for_stopping(Index batches, double error) {
+    if (!settings_.time.until_converged || !windows_.allows_for_stopping || !(error > 0)) return 1;
     const Index count = std::min(kept_.size(), kShortBatchesInOne * batches);
     const double margin =
         kMarginOfFloor + kLackOfOneTurnover * static_cast<double>(count) / found_.turnovers;
@@ -381,7 +380,10 @@ class Judge {
     if (kept_.size() > 1)
       found_.drift = judged_series().change(kept_) / ((sheared_ ? 2 : 1) * mean);
     const Index batches = count_batches();
-    use({pulse_, batches, widening_for_swing() * widening_for_stopping(batches)});
+    const double steadied = use(Estimator(pulse_, batches).steadied());
+    const double widening = widening_for_swing() * widening_for_stopping(batches, steadied);
+    steadied_error_ = widening * steadied;
+    use({pulse_, batches, widening});
     if (!sheared_ || !found_.friction_error) return;
     found_.re_tau_error = *found_.friction_error * found_.re_tau;
     for (Index batch = 0; batch < batches; ++batch)
@@ -430,9 +432,13 @@ class Judge {
     const double turnovers = found_.turnovers;
 
     // Errors fall as the root of the time. The balance is a rate of change, and falls as the time.
+    // Longer batches resemble each other less, so that part of an error counts only for so much.
+    constexpr double kMostOfMemory = 1.5;
+    const double excess =
+        std::min(error, kMostOfMemory * std::max(steadied_error_, wanted)) / wanted;
     double needed = kFewestTurnovers;
     if (found_.batches() > 0)
-      needed = turnovers * std::max(error * error / (wanted * wanted), balance / balance_limit);
+      needed = turnovers * std::max(excess * excess, balance / balance_limit);
     std::string fault;
     const bool has_scale = has_something_to_judge() && turnover_speed_ > 0;
     const bool lacks_eddies =
@@ -511,6 +517,7 @@ class Judge {
 
   double turnover_speed_ = 0;
   double duration_ = 0;
+  double steadied_error_ = 0;  // the tested one, by Estimator::steadied
   bool is_frozen_ = false;
   Convergence found_;
   bool& sheared_ = found_.is_sheared;

@@ -246,7 +246,11 @@ void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, const Cas
   refuse_if(!settings.flow.bulk_velocity && !settings.initial.wall_velocity &&
                 in_x * (slip(1, 0) - slip(0, 0)) < 0,
             0, in_x, kLeastMiss);
-  refuse_if(!settings.walls.oscillation, 1, sure_slip(grid, [&](Index n) { return slip(n, 1); }),
+  // A profile that was written by hand may not quite meet its walls, but a frame moves all of it.
+  const double in_z = sure_slip(grid, [&](Index n) { return slip(n, 1); });
+  double bulk = 0;
+  for (Index j = 0; j < grid.ny(); ++j) bulk += slip(j, 1) * grid.dy(j) / height_of(grid);
+  refuse_if(!settings.walls.oscillation && std::abs(bulk - in_z) < std::abs(in_z), 1, in_z,
             kLeastMiss);
 }
 
