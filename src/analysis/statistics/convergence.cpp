@@ -349,8 +349,9 @@ class Judge {
   }
 
   // Returns the error that the verdict then tests.
-  double use(const Estimator& estimator) {
-    found_.estimator = estimator;
+  double use(const Estimator& wanted) {
+    const Estimator& estimator = found_.estimator =
+        found_.has_free_rolls ? wanted.without_memory() : wanted;
     const Index count = estimator.batches();
     if (count == 0) return 0;
     if (sheared_)

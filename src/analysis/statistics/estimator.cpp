@@ -39,13 +39,22 @@ Estimator::Estimator(PulseFit pulse, Index batches, double widening)
 }
 
 Estimator Estimator::for_pieces(PulseFit pulse, double share) const {
-  return {std::move(pulse), std::llround(share * static_cast<double>(batches())), widening_};
+  Estimator other(std::move(pulse), std::llround(share * static_cast<double>(batches())),
+                  widening_);
+  other.for_memory_ = for_memory_;
+  return other;
 }
 
 Estimator Estimator::steadied() const {
   Estimator steady = *this;
-  steady.is_steadied_ = true;
+  steady.for_memory_ = for_memory_.value_or(kForFaintMemory * kForUsualMemory);
   return steady;
+}
+
+Estimator Estimator::without_memory() const {
+  Estimator plain = *this;
+  plain.for_memory_ = 1;
+  return plain;
 }
 
 double Estimator::jackknife_error(std::span<const double> estimates) const {
@@ -57,10 +66,10 @@ double Estimator::jackknife_error(std::span<const double> estimates) const {
   for (std::size_t n = 1; n < estimates.size(); ++n)
     steps += (estimates[n] - estimates[n - 1]) * (estimates[n] - estimates[n - 1]);
   const double variance = squares * (count - 1) / count;
-  const double memory = is_steadied_ || variance == 0
-                            ? kForUsualMemory
-                            : for_memory(1 - steps / (2 * variance), count);
-  return widening_ * for_few_ * kForFaintMemory * memory * std::sqrt(variance);
+  if (variance == 0) return 0;
+  const double memory =
+      for_memory_ ? *for_memory_ : kForFaintMemory * for_memory(1 - steps / (2 * variance), count);
+  return widening_ * for_few_ * memory * std::sqrt(variance);
 }
 
 }  // namespace millrace::inline analysis

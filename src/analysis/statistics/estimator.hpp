@@ -15,6 +15,8 @@ class Estimator {
   // One that allows all numbers the same memory, and does not read it from each one's batches. Its
   // errors scatter far less, so that the largest of very many is not one of chance.
   Estimator steadied() const;
+  // One that allows for no memory. It can tell that a run has settled, but gives no error to show.
+  Estimator without_memory() const;
 
   const PulseFit& pulse() const { return pulse_; }
   Index batches() const { return std::ssize(gains_without_); }
@@ -40,8 +42,8 @@ class Estimator {
   std::vector<double> gains_;
   std::vector<std::vector<double>> gains_without_;
   double widening_ = 1;
-  double for_few_ = 1;  // a further widening, for the few degrees of freedom
-  bool is_steadied_ = false;
+  double for_few_ = 1;                // a further widening, for the few degrees of freedom
+  std::optional<double> for_memory_;  // if it is the same for all numbers
 };
 
 }  // namespace millrace::inline analysis
