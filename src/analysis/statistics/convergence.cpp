@@ -322,7 +322,7 @@ class Judge {
   // or until the friction has used the bulk up. The batches show that only in a span of many
   // swings.
   double widening_for_swing() const {
-    constexpr double kMost = 1.3, kFewSwings = 2, kManySwings = 6;
+    constexpr double kMost = 1.6, kFewSwings = 2, kManySwings = 8;
     const double coriolis = 2 * std::abs(settings_.flow.rotation[kV]);
     if (coriolis == 0 || course_.free_bulks.size() < 2) return 1;
     const InPlane bulk{course_.free_bulks[0].series.mean(kept_),
@@ -355,7 +355,7 @@ class Judge {
     const Index count = estimator.batches();
     if (count == 0) return 0;
     if (sheared_)
-      found_.wandering = {settings_, estimator, std::span(totals_).subspan(kept_.begin),
+      found_.wandering = {settings_, estimator.steadied(), std::span(totals_).subspan(kept_.begin),
                           found_.total, duration_};
     if (has_known_friction() || (!settings_.flow.bulk_velocity && found_.wandering.flows_through()))
       found_.bulk_error = found_.wandering.speed_error();

@@ -342,12 +342,12 @@ TEST(Convergence, ABulkVelocityWandersTwiceAsFarAgainstALinearDrag) {
 }
 
 // How often two errors cover a friction that remembers for that many turnovers.
-double cover_in_ekman_layer(double memory) {
+double cover_of(double memory, double rotation) {
   constexpr unsigned kSeeds = 1000;
   Case settings = channel();
   settings.flow.bulk_velocity.reset();
   settings.flow.pressure_gradient = kFriction * kFriction;
-  settings.flow.rotation[kV] = 0.005;  // its inertial period is 38 turnovers
+  settings.flow.rotation[kV] = rotation;
   settings.statistics.start_time = 0;
   double covered = 0;
   for (unsigned seed = 0; seed < kSeeds; ++seed) {
@@ -360,13 +360,14 @@ double cover_in_ekman_layer(double memory) {
 }
 
 TEST(Convergence, ErrorsCoverAMemoryThatOutlastsTheBatches) {
-  EXPECT_GT(cover_in_ekman_layer(5), 0.93);
-  EXPECT_GT(cover_in_ekman_layer(20), 0.89);
+  constexpr double kOfEkmanLayer = 0.005;  // its inertial period is 38 turnovers
+  EXPECT_GT(cover_of(20, kOfEkmanLayer), 0.93);
+  EXPECT_GT(cover_of(5, 0), 0.92);
 }
 
 // So short a span often looks just as one without any memory does.
-TEST(Convergence, KnownIssueErrorsCoverAMemoryOfAQuarterOfTheSpan) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cover_in_ekman_layer(20), 0.93), "cover_in_ekman_layer");
+TEST(Convergence, KnownIssueErrorsCoverAnUnforeseenMemoryOfAQuarterOfTheSpan) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cover_of(20, 0), 0.93), "cover_of");
 }
 
 TEST(Convergence, TheTimeStillNeededIsAboutRight) {
