@@ -6,8 +6,9 @@
 
 **Cause.** A split at blanks was tried first. It lost the empty cell, and the name made up the count. 0.4.0 refused all named rows.
 
-**Fix.** A row with tabs that may be named is not split at blanks.
+**Fix.** A block's first row decides whether all its rows have names. The first fix only tried tabs before blanks. A model that
+tested it found the same shift between spaces, and a new one in rows with a padding tab.
 
-**Test.** `test_a_gap_between_tabs_does_not_make_a_value_of_the_rows_name`.
+**Test.** `test_all_rows_of_a_block_have_names_or_none`.
 
-**Cost.** A named row whose last cell is empty is refused, since it could be a quoted value and a last separator.
+**Cost.** Named rows are refused if the first has an empty cell that hides its name, or any has one between spaces.

@@ -83,13 +83,15 @@ def test_a_quoted_value_is_not_taken_for_the_name_of_its_row(tmp_path, row, stat
     assert ("its 4 columns" in done.stderr) == (status == 2)
 
 
-def test_a_gap_between_tabs_does_not_make_a_value_of_the_rows_name(tmp_path):
+def test_all_rows_of_a_block_have_names_or_none(tmp_path):
     final_field(tmp_path / "flow", grid={"size": [4.0, 2.0, 2.0], "cells": [8, 16, 8]},
                 flow={"re_bulk": 1000}, time={"end_time": 3.0},
                 statistics={"start_time": 0.0, "every_steps": 1})
     table, page = tmp_path / "table.csv", tmp_path / "page.html"
-    table.write_text('"y_plus"\t"uu"\t"u_mean"\n"1"\t5\t\t4.81\n"2"\t15\t7\t10.9\n')
-    millrace("compare", tmp_path / "flow", table, "--out", page)
-    assert '"x":[5.0,15.0],"y":[4.81,10.9]' in page.read_text()
-    table.write_text('"y_plus"\t"uu"\t"u_mean"\n"1"\t5\t3\t4.81\n"2"\t15\t7\t\n')
+    for rows in (['"1"|5|3|4.81|1', '"2"|15||10.9|1', '"3"|30|5|13.4|'],
+                 ['"5"|3|4.81|1', '"15"|7|10.9||1', '"30"|5|13.4|1|']):
+        table.write_text("\n".join(['"y_plus"|"uu"|"u_mean"|"vv"', *rows]).replace("|", "\t"))
+        millrace("compare", tmp_path / "flow", table, "--out", page)
+        assert '"x":[5.0,15.0,30.0],"y":[4.81,10.9,13.4]' in page.read_text()
+    table.write_text('"y_plus" "u_mean" "uu"\n"1" 5 4.81 3\n"2" 15 10.9 \n')
     assert "line 3" in millrace("compare", tmp_path / "flow", table, "--out", page, status=2).stderr

@@ -106,26 +106,28 @@ struct Heading {
   std::string_view separators;
   // Once the heading is chosen, one for each name. Those that are not drawn have no name.
   std::vector<ColumnName> columns;
+  std::optional<bool> has_row_names;  // once it is chosen; the first row decides for all
 
-  // A row may be separated in another way than its heading, which is often a comment.
   std::optional<Fields> split(std::string_view row) const {
-    // Taken for blanks, a named row's tabs would lose a gap, and the name would make up the count.
-    std::optional<Fields> values = values_after_name(row, "\t");
-    if (!values) {
-      if (Fields fields = fields_of(row, separators); fields.size() == names.size()) return fields;
-      for (const std::string_view other : kSeparators)
-        if (Fields fields = fields_of(row, other); fields.size() == names.size()) return fields;
-      values = values_after_name(row, separators);
-    }
-    // In a row that ends with a separator, the name may be a value.
+    if (has_row_names) return *has_row_names ? values_after_name(row) : plain_values(row);
+    if (std::optional<Fields> values = plain_values(row)) return values;
+    // In a first row that ends with a separator, the name may be a value.
+    const std::optional<Fields> values = values_after_name(row);
     return values && values->back().empty() ? std::nullopt : values;
   }
 
+  // A row may be separated in another way than its heading, which is often a comment.
+  std::optional<Fields> plain_values(std::string_view row) const {
+    if (Fields fields = fields_of(row, separators); fields.size() == names.size()) return fields;
+    for (const std::string_view other : kSeparators)
+      if (Fields fields = fields_of(row, other); fields.size() == names.size()) return fields;
+    return std::nullopt;
+  }
+
   // R puts each row's name first, in quotes, and gives that column no heading. It quotes no number.
-  std::optional<Fields> values_after_name(std::string_view row, std::string_view between) const {
-    if (!row.starts_with('"')) return std::nullopt;
-    const Fields fields = fields_of(row, between);
-    if (fields.size() != names.size() + 1) return std::nullopt;
+  std::optional<Fields> values_after_name(std::string_view row) const {
+    const Fields fields = fields_of(row, separators);
+    if (!row.starts_with('"') || fields.size() != names.size() + 1) return std::nullopt;
     Fields values(fields.begin() + 1, fields.end());
     const auto is_quoted_number = [&](std::string_view value) {
       return !value.empty() && row[value.data() - row.data() - 1] == '"' &&
@@ -172,6 +174,7 @@ Heading heading_for(std::string_view row, const std::vector<Heading>& headings, 
                                   [&](const Heading& each) { return each.split(row).has_value(); });
   if (found == headings.rend()) refuse_unnamed(row, path);
   Heading heading = *found;
+  heading.has_row_names = !heading.plain_values(row);
   std::vector<ColumnName>& columns = heading.columns;
   for (const std::string_view name : heading.names)
     columns.push_back(column_headed(name, path.filename().string()).value_or(ColumnName{}));
