@@ -89,8 +89,9 @@ def test_nor_does_a_copy_of_three_coordinators_to_a_user(start_cluster, case, tm
     job = ada.submit(case())
     ada.wait_for(job)
     original.down()
-    copy = Cluster(shutil.copytree(original.folder, tmp_path / "copy")).up()
+    copy = Cluster(shutil.copytree(original.folder, tmp_path / "copy"))
     original.up()
+    copy.up()
     ada.command("delete", job)
     assert copy.status(job)["state"] == "finished" and not original.json("queue")
 

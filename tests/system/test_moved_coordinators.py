@@ -125,3 +125,39 @@ def test_those_that_have_moved_at_once_make_a_quorum_with_every_commit(
         nodes.wait_for_all()
         nodes.kill(*names[1:1 + count // 2])
         assert cluster.watch(job) == rows
+
+
+def move_all(nodes):
+    stop_once_all_have_aged(nodes)
+    for name in nodes.coordinators:
+        move(nodes.cluster, name)
+
+
+def test_one_that_has_gone_on_alone_stores_nothing_until_another_has_joined(start_cluster):
+    with Nodes(start_cluster(workers=1, coordinators=3)) as nodes:
+        survivor, second, _ = nodes.coordinators
+        move_all(nodes)
+        shutil.rmtree(nodes.data(second))
+        nodes.start(second)
+        wait_until(nodes.answers)
+        obstacle = nodes.data(second) / "disk.json.next"  # so that it cannot begin to join
+        (obstacle / "in the way").mkdir(parents=True)
+        (nodes.data(survivor) / "sole-survivor").touch()
+        nodes.start(survivor, *nodes.workers)
+        nodes.wait_for_refusal("choosing a leader")
+        assert holds_for(15, lambda: all(status == 503 for status, _ in nodes.answers()))
+        shutil.rmtree(obstacle)
+        wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="it must join afresh, for which it needs both others")
+def test_one_that_was_off_during_a_move_makes_a_quorum_with_one_other(start_cluster):
+    with Nodes(start_cluster(workers=1, coordinators=3)) as nodes:
+        first, second, absent = nodes.coordinators
+        move_all(nodes)
+        nodes.start(first, second, *nodes.workers)
+        wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
+        nodes.kill(first)
+        nodes.start(absent)
+        wait_until(lambda: any(status == 200 for status, _ in nodes.answers()), timeout=15)

@@ -97,6 +97,35 @@ def test_a_newer_folder_prevails_though_it_has_started_beside_an_empty_one(start
         nodes.wait_for_all()
 
 
+def test_a_backup_that_was_off_as_the_loss_was_accepted_makes_a_quorum(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        first, second, absent = names = nodes.coordinators
+        wait_until_all_pass(nodes, "vouched_age", 0)
+        nodes.kill(*names)
+        for name in names:
+            shutil.copytree(nodes.data(name), tmp_path / name)
+        nodes.start(*names)
+        wait_until_all_pass(nodes, "vouched_age", 1)
+        cluster.command("user", "add", "ada")
+        cluster.command("user", "remove", "ada")  # which waits for the worker to hear of it
+        nodes.kill(*names)
+        for name in names:
+            nodes.put_back(name, tmp_path / name)
+        nodes.start(*names)
+        wait_until(lambda: all(len(record(nodes, name)["shared_doubts"]) == 2 for name in names))
+        nodes.kill(absent)
+        refusal = cluster.command("cluster", "accept-loss", "--keep-saves", status=2).stderr
+        assert "nothing was done" in refusal
+        cluster.command("cluster", "accept-loss", "--delete-saves")
+        wait_until(lambda: not record(nodes, second)["doubted"])
+        nodes.kill(first)
+        wait_until(lambda: "no quorum" in str(nodes.answers()))
+        nodes.start(absent)
+        wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
+        wait_until(lambda: Api.leader(cluster).post("/v1/accept-loss/keep-saves", {})[0] == 200)
+
+
 def test_a_doubted_disk_does_not_overwrite_backups_from_its_doubt_that_have_gone_on(
     start_cluster, case, tmp_path
 ):

@@ -66,7 +66,7 @@ def accept_a_loss_without_the_survivor(nodes, case, stop=Nodes.kill):
     wait_until(lambda: all(age(nodes, name) > ages[name] + 2 for name in ages))
     stop(nodes, survivor)
     nodes.wait_for_refusal("older than those seen")
-    nodes.cluster.command("cluster", "accept-loss")
+    nodes.cluster.command("cluster", "accept-loss", "--delete-saves")
     wait_until(lambda: not any(is_doubted(nodes, name) for name in lost))
     job = nodes.cluster.submit(case())
     return job, nodes.cluster.watch(job)

@@ -130,7 +130,8 @@ void accept_loss(Client& client, const ClusterOptions& options) {
     throw BadInput("give either --keep-saves or --delete-saves");
   Json order = Json::object();
   if (options.keeps_saves || options.deletes_saves) order["delete_saves"] = options.deletes_saves;
-  const bool accepted = client.post("/v1/accept-loss", order).at("accepted");
+  const char* const path = options.keeps_saves ? "/v1/accept-loss/keep-saves" : "/v1/accept-loss";
+  const bool accepted = client.post(path, order).at("accepted");
   fmt::print("{}\n", accepted || client.may_have_repeated()
                          ? "The cluster goes on from the records that it has"
                          : "No worker has seen newer records, so there is no loss to accept");

@@ -29,6 +29,11 @@ std::string whom_to_start(const Site& site, const Peers& peers) {
                      site.majority() - answering, fmt::join(silent, ", "), site.own.name);
 }
 
+// One that has gone on alone is a quorum to etcd, but would store each change on a single disk.
+bool has_enough_members(const Site& site, EtcdClient& etcd) {
+  return std::ranges::count(etcd.members(), false, &EtcdMemberInfo::learner) >= site.majority();
+}
+
 }  // namespace
 
 // A member that has skipped a transaction skips all later ones, though its head may look sound.
@@ -56,7 +61,7 @@ bool Election::should_claim(const std::optional<Head>& head, double now) {
     return false;
   // Until the others have read their heads, it cannot tell whether its own lags.
   if (older > 0 || peers_.count(&Greeting::has_quorum) + 1 < site_.majority())
-    return still >= 2 * kStuckSeconds * slowness_;
+    return still >= 2 * kStuckSeconds * slowness_ && has_enough_members(site_, etcd_);
   const bool is_second_best = peers_.faster_peer() || peers_.own().is_damaged();
   const double abandoned = (is_second_best ? 3 : 1) * kAbandonedSeconds * slowness_;
   if (head->leader == site_.own.name) {

@@ -96,7 +96,9 @@ void settle_ports(const ClusterFolder& folder, const LocalShape& shape, PortClai
       settings.coordinators.push_back(
           coordinator_at(name, rack_of(index, name, shape), {kLoopback, claims.claim_any()}));
     }
-    if (!is_new) folder.write_settings(settings);
+    // Their etcds call the old ports at first, where the original must not accept them.
+    if (!is_new && shape.coordinators > 1) coordinator::renew_cluster(folder, settings);
+    if (!is_new && shape.coordinators == 1) folder.write_settings(settings);
   }
   if (is_new) coordinator::init_cluster(folder, settings);
   if (!is_noted) write_versioned_json(place_file, kPlaceFormat, place);

@@ -56,6 +56,8 @@ constexpr Route kRoutes[] = {
     {"POST", "/v1/keep/trial", try_target},
     {"GET", "/v1/nodes", show_nodes, Sharing::shared},
     {"GET", "/v1/machines", show_page_of_nodes, Sharing::shared},
+    // 0.4.0 lacks this path, and would delete saves on the other, whatever the body says.
+    {"POST", "/v1/accept-loss/keep-saves", accept_loss},
     {"POST", "/v1/nodes/*/drain", drain_node},
     {"POST", "/v1/nodes/*/remove", remove_node},
     {"POST", kAcceptLossPath, accept_loss},
@@ -184,14 +186,14 @@ HttpResponse Api::answer(const IncomingRequest& request) const {
   if (!leadership || !peers_.own().ready) return unavailable(election_.excuse(), false);
   try {
     if (const auto reason = leadership->await_workers();
-        reason && request.path != kAcceptLossPath) {
+        reason && !request.path.starts_with(kAcceptLossPath)) {
       user_of(request, *leadership);  // the reason names machines
       if (request.path == "/metrics") return follower_metrics(false);
       if (leadership->view(std::mem_fn(&Leader::waits_in_vain))) return behind(*reason);
       return unavailable(*reason, false);
     }
     if (const auto complaint = leadership->complaint();
-        complaint && request.path != kAcceptLossPath) {
+        complaint && !request.path.starts_with(kAcceptLossPath)) {
       leadership->confirm();                                   // a deposed leader is behind too
       const std::string user = user_of(request, *leadership);  // the complaint names machines
       if (request.path == "/metrics") return follower_metrics(false);

@@ -59,7 +59,8 @@ void note_start_beside(DiskRecord& record, const Disks& others) {
 bool has_missed_verdict(const std::string& name, const Disks& disks) {
   const DiskRecord& disk = disks.at(name);
   return disk.doubted && std::ranges::any_of(disks, [&](const auto& other) {
-           return !other.second.doubted && descends_from_its_quorum(other.second, disk);
+           return !other.second.doubted && descends_from_its_quorum(other.second, disk) &&
+                  !have_forked(*disks.find(name), other);
          });
 }
 

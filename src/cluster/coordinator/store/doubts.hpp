@@ -17,8 +17,7 @@ using Disks = std::map<std::string, DiskRecord>;  // by the coordinators' names
 
 // For a start. The folder may be a backup, which goes another way from here.
 void begin_spell(DiskRecord& record);
-// For records that no longer go on from those that the disk has had. Nor need a copy's, whose
-// original may have gone further in the very spell in which it was copied.
+// For records that no longer go on from those that the disk has had.
 void begin_first_spell(DiskRecord& record);
 
 // For a disk that is in a quorum with the others, or is about to fetch their records.

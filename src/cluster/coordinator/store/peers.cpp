@@ -92,7 +92,7 @@ Peers::Peers(const Site& site)
   own_.is_copy = is_a_copy(site, own_.disk);
   // Before anybody can ask. If the disk is full, the next write that succeeds stores it.
   if (!site.alone() && own_.disk.age > 0) {
-    own_.is_copy ? begin_first_spell(own_.disk) : begin_spell(own_.disk);
+    begin_spell(own_.disk);
     if (own_.is_copy) note_restore(own_.disk, site.own.name);
     try_disk();
   }
