@@ -8,9 +8,11 @@ with a log that had gone another way.
 
 **Cause.** A copy kept the spells of its original, so it seemed to descend from all that the third had shared with that.
 
-**Fix.** A folder that is known for a copy begins a first spell. The third stays doubted, and joins afresh.
+**Fix.** A disk has not merely missed the verdict of one [from which it has forked](third-coordinator-ends-the-quorum-of-a-restored-cluster.md).
+The third stays doubted, and joins afresh. I first had every copy forget its spells. A model that tested restores showed that a restored disk
+which had truly missed the verdict then made no quorum: `test_a_backup_that_was_off_as_the_loss_was_accepted_makes_a_quorum`.
 
 **Test.** `test_a_doubted_disk_does_not_overwrite_backups_from_its_doubt_that_have_gone_on`.
 
-**Cost and limit.** A disk that missed the verdict needs both others if their folders were copies at their last start. A snapshot of a
+**Limit.** A snapshot of a
 whole volume [is not known for a copy](../leads/limits-coordinators.md#snapshots-of-volumes).

@@ -12,9 +12,10 @@ whose own differ answers 421, which the command takes as no answer, and says why
 
 That left a user's folder, which names only the ports, and so led to whichever copy of three coordinators was up. Now that
 [they can all move at once](three-coordinators-moved-at-once-get-no-quorum.md), a copy of three takes new ports, as a lone one's does.
-New keys for the copy would have meant new names for every disk. On real machines, a copy at the original's addresses is its restore.
+It gets new certificates too. My first version did not, and a model that tested restores saw the copy's etcds call the old ports, enter the
+running original's quorum, and wreck it. On real machines, a copy at the original's addresses is its restore.
 
 **Test.** `test_nor_does_one_that_keeps_its_ports` and `test_nor_does_a_copy_of_three_coordinators_to_a_user`.
 
 **Cost.** A whole copy of a local cluster's folder no longer serves as a user's folder, unless `nodes` is left out. A local cluster that
-has been moved has new ports, and its first start takes about 10 s more.
+has been moved has new ports and certificates, and its first start takes about 10 s more.

@@ -3,7 +3,7 @@
 **Found by.** A model that tested the operator's tools.
 
 **How it showed.** Two coordinators and the workers were restored, and ran a job. When the third returned with its own disk, all three lost
-their quorum for good. If the two had been copied again, they gave way to it, and the job was set aside.
+their quorum for good, or the third led beside their leader and denied the job. If the two had been copied again, they gave way to it, and the job was set aside.
 
 **Cause.** The restored workers vouched for the two, so no disk was doubted or still a copy. Two forks of one log then met in etcd.
 

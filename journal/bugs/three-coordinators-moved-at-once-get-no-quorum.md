@@ -25,4 +25,9 @@ dropped could make a second quorum.
 **Test.** `test_those_that_have_moved_at_once_make_a_quorum_with_every_commit`, `Moves.*`, and `test_seeded_recoveries.py`.
 
 **Cost.** Such a start takes about 10 s more, and each coordinator sets a copy of its database aside. Until the first has joined, the winner
-is the only member. If its disk is lost just then, it takes `sole-survivor` on another.
+is the only member. If its disk is lost just then, it takes `sole-survivor` on another. At first it would also lead by itself after 12 s, and
+acknowledge changes on one disk, as a model that tested restores showed. Now nobody leads until a majority are members:
+`test_one_that_has_gone_on_alone_stores_nothing_until_another_has_joined`.
+
+**Open.** One that was off during the move has been dropped, and needs both others to join, as an empty disk does. Keeping it as a member would
+take a change of addresses inside etcd's files. `test_one_that_was_off_during_a_move_makes_a_quorum_with_one_other` is expected to fail.

@@ -35,5 +35,9 @@
 | Three coordinators that all move at once, with their folders, get no quorum and no useful message | [Fixed](../bugs/three-coordinators-moved-at-once-get-no-quorum.md) |
 | Just after `accept-loss`, `protection` counted workers that were long gone, and `export` exited 1 | Seen again, with workers that had restarted on other ports. [`export` now waits](../bugs/export-fails-just-after-accept-loss.md) for them. `protection` still counts a worker until it is overdue, as under any new leader |
 | `deleters` outlasts a repair, and could add up across restores | Reproduced, and [fixed](../bugs/deleters-add-up-across-restores.md) |
-| A replaced coordinator and its successor may both stay out if one peer still resolves the name to the old machine | By reading only |
+| A replaced coordinator and its successor may both stay out if one peer still resolves the name to the old machine | By reading, no bug. The two peers keep their quorum, and nothing tells which of the namesakes is meant. Both say so. Once the old one is stopped, only the peer that reaches the successor has a say, and it joins |
+| A leader that shares a tenth of a core with its etcd is replaced | No bug, and not run again. It could not commit for 7 s, which no other coordinator can tell from a hung disk, and no worker is lost |
+| Two backups with the third down never reach `accept-loss` | As the manual says: the third may have the newer records, so the cluster waits for it |
+| `sole-survivor` gets no quorum while a lost coordinator that comes earlier in the list stays off | The manual has all started. The voters are fixed beforehand, since too many empty ones could elect one of themselves |
+| A backup that is copied over a data folder keeps `dropped-keys`, so the backup's key is refused | By reading. The manual puts the copy in the folder's place, and the refusal names the key |
 | A word that a worker has deleted an archived dataset lapses after 3 s without a call. Over 1,200 workers call less often, so the words of all holders may never stand together | [Fixed](../bugs/word-of-a-deletion-lapses-between-heartbeats.md) |
