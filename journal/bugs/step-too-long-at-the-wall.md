@@ -37,7 +37,13 @@ Two first versions failed existing tests. The shear across the wall's own face g
 layouts' steps then differed by 2.1e-6. And a flow without viscosity, which has no such layer, lost more of its step. So the shear is
 taken between planes, and the limit fades once the first cell is over 5 wall units high.
 
-**Test.** `KeepsTheWallsGradientsFromTheFirstStepOfASyntheticStart` in `tests/unit/stepping/long_step_test.cpp`.
+That still left 2.4% in that burst, so the rule was tightened twice more. A burst that asks for under 0.27 viscous time units has its step
+shortened as much again, by up to 1.5. That gave 1.9% there, but seed 2 then showed 2.25% in a milder burst, at a step of 0.41. So the walls' weight
+rose from 150 to 180. Three seeds now have at worst 1.5, 1.6 and 1.1% in a gradient, and 0.5% in a velocity. Each change of the rule also makes
+other bursts, so those are new samples, and not the same events made smaller.
+
+**Test.** `AViolentBurstShortensItMore...`, which holds only the rule, and `KeepsTheWallsGradientsFromTheFirstStepOfASyntheticStart` in `tests/unit/stepping/long_step_test.cpp`.
 
 **Cost.** Over its first two time units, that closed box takes 2.3 times as many steps: dt is 0.0052, for 0.0122. `demo.toml` takes 1% more to time 96.
-The cost in developed turbulence in a large box at Re_tau 1000 was not measured. A step sends one more number.
+The tighter rule takes `start1000` from 0.0057 to 0.0047.
+The limit is not only a start's: in that box it still acts at time 16. In `edge550` the mean step is 0.021, as `plan` expects. A step sends one more number.

@@ -22,7 +22,12 @@ constexpr double kWeightOfLastSeepage = 0.1;
 // The small scales at a wall hold little energy, so an error there counts far more than in the
 // whole flow. This weight keeps their gradients within about 2%
 // (journal/bugs/step-too-long-at-the-wall.md).
-constexpr double kWeightOfWalls = 150;
+constexpr double kWeightOfWalls = 180;
+// In a burst that asks for under about a quarter of a viscous time unit, the error falls more
+// slowly than the step's square. So that step is shortened as much again, but by at most the second
+// factor.
+constexpr double kViolentBurst = 0.55;
+constexpr double kMostCautionInBurst = 1.5;
 // A turbulent wall's mean shear is at least this many times the flow's rms fluctuating gradient. A
 // weaker shear makes no layer of its own, and counts less.
 constexpr double kShearOfWallLayer = 5;
@@ -62,7 +67,9 @@ double share_at_walls(const Case& settings, const Peaks& peaks, double dt,
   const double resolved = std::min(settings.flow.viscosity / (shear * unit * unit), 1.0);
   const double error = resolved * kWeightOfWalls *
                        share_of_loss(settings, peaks.sheared_false_energy / scale, dt, measures);
-  return error * std::sqrt(error);
+  const double root = std::sqrt(error);
+  const double caution = std::clamp(root / (kViolentBurst * dt * shear), 1.0, kMostCautionInBurst);
+  return error * root * caution * caution * caution;
 }
 
 double lasting_share(const Measures& measures) {

@@ -141,6 +141,22 @@ TEST(LongStep, KeepsTheGradientsOfTurbulenceAndOfItsScalar) {
 }
 
 // The box is wide enough for large eddies, which soon drive violent bursts at the wall.
+// Twins that show this take minutes each (docs/accuracy/step-error.md).
+TEST(LongStep, AViolentBurstShortensItMoreThanAnErrorOfSecondOrderWould) {
+  const Case settings = case_of("size = [1.2, 2, 0.6]\ncells = [144, 256, 160]\nstretch = 2.8",
+                                "[flow]\nre_bulk = 20000");
+  const auto step_after = [&](double burst) {
+    History history;
+    history.dt = 0.005;
+    for (int step = 0; step < 40; ++step)
+      history.record_measures({.dissipation = 0.0025}, settings,
+                              {.shear = 50, .sheared_false_energy = burst});
+    return 50 * StepSize(settings).choose({.shear = 50, .energy_error = history.energy_error}, 0);
+  };
+  EXPECT_NEAR(step_after(5e-7) / step_after(6.05e-7), 1.1, 1e-6);
+  EXPECT_GT(step_after(5e-7) / step_after(2e-6), 2.5);
+}
+
 TEST(LongStep, KeepsTheWallsGradientsFromTheFirstStepOfASyntheticStart) {
   const Case settings =
       case_of("size = [0.9, 1, 0.602]\ncells = [96, 64, 120]\nstretch = 3.2",
