@@ -8,6 +8,7 @@
 
 **Fix.** `require_no_thin_fence` refuses a new job whose map has eight sharp crests of one cell in a row, straight or oblique. Random roughness has such crests, but they do not line up.
 Three are enough where the ground beside them is level within a twentieth of their height.
+A model that tested that fix found that a fence on a footing passed, so sixteen blunter crests across the stream are refused too (`AFenceOnAFootingIsRefusedButNotARidge`).
 
 The first fix raised the surface beside every peak. It was undone, since it [changed the ground under stored jobs](upgrade-changes-the-ground-under-a-saved-job.md)
 and [raised the drag of roughness](lifted-peaks-raise-the-drag-of-random-ground.md). Moving the whole fence onto one face would leave a diagonal fence open.

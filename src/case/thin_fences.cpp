@@ -18,6 +18,8 @@ struct Fence {
   double sharpness;
 };
 constexpr std::array kFences{Fence{8, 4}, Fence{3, 20}};
+// Only across the stream. Along it, such a shape is the tip of a scalloped riblet.
+constexpr Fence kOnAFooting{16, 1.5};
 
 // `height` is of the cells from the crest. A drop of less than a cell's height does not count.
 bool is_sharp_crest(const Grid& grid, double sharpness, const auto& height) {
@@ -58,9 +60,11 @@ void require_none_across(const Grid& grid, const CellMap& map, int component, Fe
 }  // namespace
 
 void require_no_thin_fence(const Case& settings) {
-  if (const auto& map = relief_of(settings).map)
-    for (const int component : {kU, kW})
-      for (const Fence fence : kFences) require_none_across(settings.grid, *map, component, fence);
+  const auto& map = relief_of(settings).map;
+  if (!map) return;
+  for (const int component : {kU, kW})
+    for (const Fence fence : kFences) require_none_across(settings.grid, *map, component, fence);
+  require_none_across(settings.grid, *map, kU, kOnAFooting);
 }
 
 }  // namespace millrace::inline cases

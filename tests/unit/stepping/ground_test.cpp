@@ -241,6 +241,18 @@ TEST(Ground, AShortFenceOfOneCellIsRefusedToo) {
     EXPECT_THROW(require_no_idle_keys(over_a_thin_fence(length)), BadInput);
 }
 
+TEST(Ground, AFenceOnAFootingIsRefusedButNotARidge) {
+  const auto check = [](std::array<double, 3> heights) {
+    const auto height = [&](double, double i) {
+      const auto distance = static_cast<std::size_t>(std::abs(i - 5));
+      return distance < heights.size() ? heights[distance] : 0;
+    };
+    require_no_idle_keys(open_channel_over(map_of(12, 24, height), "re_bulk = 200"));
+  };
+  EXPECT_THROW(check({0.4, 0.1, 0}), BadInput);
+  EXPECT_NO_THROW(check({0.45, 0.3, 0.15}));
+}
+
 TEST(Ground, KnownIssueAPostOfOneCellStopsTheFlowUpToItsCrest) {
   const Case settings = over_a_thin_fence(2);
   require_no_idle_keys(settings);
