@@ -28,6 +28,13 @@ constexpr std::array kBroadGusts{4.5, 0.68, 2.4};
 // Over ground that varies along x, three turbulent runs took 0.41 to 0.54 of a flat wall's step
 // without the limit on seepage. That limit left 0.60 and 0.69 of it in two.
 constexpr double kShareOverRoughGround = 0.31;
+// Large eddies drive bursts at the walls, which shorten the step. They hardly do at the first
+// Re_tau or width, and leave the shares below at the second (docs/accuracy/step-error.md).
+constexpr std::array kReTauOfBursts{550.0, 1000.0};
+constexpr std::array kWidthOfBursts{0.3, 0.6};
+constexpr double kShareInBursts = 0.7;
+constexpr double kShareInSyntheticStart = 0.39;
+constexpr double kTimeOfSyntheticStart = 2;
 
 bool stays_laminar(const Case& settings) {
   const FlowSettings& flow = settings.flow;
@@ -119,6 +126,24 @@ double expected_dt(const Case& settings) {
   const bool is_rough =
       relief_of(settings).mean_slope != 0 && !settings.time.dt && !stays_laminar(settings);
   return (is_rough ? kShareOverRoughGround : 1) * StepSize(settings).choose(peaks, 0);
+}
+
+double share_left_by_bursts(const Case& settings) {
+  const FlowSettings& flow = settings.flow;
+  if (settings.time.dt || stays_laminar(settings) || flow.viscosity == 0 ||
+      settings.solver.scheme == Scheme::rk3 || relief_of(settings).mean_slope != 0)
+    return 1;
+  const auto part_of = [](double value, std::array<double, 2> range) {
+    return std::clamp((value - range[0]) / (range[1] - range[0]), 0.0, 1.0);
+  };
+  const double time = expected_steps(settings) * expected_dt(settings);
+  const double of_start = settings.initial.kind == StartKind::synthetic
+                              ? kTimeOfSyntheticStart / std::max(time, kTimeOfSyntheticStart)
+                              : 0;
+  const double steps = std::lerp(1 / kShareInBursts, 1 / kShareInSyntheticStart, of_start);
+  return 1 / std::lerp(1.0, steps,
+                       part_of(flow.expected_friction_velocity / flow.viscosity, kReTauOfBursts) *
+                           part_of(settings.grid.lz, kWidthOfBursts));
 }
 
 double expected_steps(const Case& settings) {

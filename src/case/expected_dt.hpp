@@ -12,4 +12,8 @@ double expected_dt(const Case& settings);
 // From the start to the case's end.
 double expected_steps(const Case& settings);
 
+// The part of expected_dt that bursts at the walls leave, over the whole job. It is far less sure,
+// so no case is judged by it.
+double share_left_by_bursts(const Case& settings);
+
 }  // namespace millrace::inline cases

@@ -39,6 +39,11 @@ std::pair<Layout, Estimate> cost_of(const Case& settings, Index workers,
   return {layout, cost};
 }
 
+double planned_steps(const Case& settings) {
+  return std::ceil(expected_steps(settings) /
+                   (settings.time.steps ? 1 : share_left_by_bursts(settings)));
+}
+
 // Null for a precision that cannot serve the case.
 Json seconds_by_precision(Case settings, Index workers, const MachineFigures& machine) {
   Json seconds;
@@ -46,7 +51,7 @@ Json seconds_by_precision(Case settings, Index workers, const MachineFigures& ma
     settings.solver.precision = precision;
     Json& own = seconds[Json(precision).get<std::string>()];
     if (!obstacle_to_precision(settings))
-      own = expected_steps(settings) * cost_of(settings, workers, machine).second.seconds_per_step;
+      own = planned_steps(settings) * cost_of(settings, workers, machine).second.seconds_per_step;
   }
   return seconds;
 }
@@ -67,7 +72,7 @@ std::string directions_of(const Case& settings) {
 Json plan_for(const Case& settings, const MachineFigures& machine) {
   const Index workers = wanted_workers(settings, kMostWorkers);
   const auto [layout, cost] = cost_of(settings, workers, machine);
-  const double steps = expected_steps(settings);
+  const double steps = planned_steps(settings);
   const OutputCost output = output_cost(settings, layout, machine, cost);
   const double seconds = steps * cost.seconds_per_step + output.seconds;
   std::vector<std::string> warnings = case_warnings(settings);
@@ -86,7 +91,7 @@ Json plan_for(const Case& settings, const MachineFigures& machine) {
                {"scheme", layout.scheme},
                {"precision", settings.solver.precision},
                {"resolution", resolution_of(settings)},
-               {"dt", expected_dt(settings)},
+               {"dt", share_left_by_bursts(settings) * expected_dt(settings)},
                {"steps", steps},
                {"snapshot_bytes", std::llround(output.snapshot_bytes)},
                {"seconds_for_output", output.seconds},

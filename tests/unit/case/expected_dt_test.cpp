@@ -39,6 +39,27 @@ TEST(ExpectedDt, DoesNotDependOnHowThinTheWallCellsAre) {
   }
 }
 
+// The runs of docs/accuracy/step-error.md.
+TEST(ExpectedDt, BurstsAtTheWallsShortenItInAWideBoxAtAHighReynoldsNumber) {
+  const auto planned = [](const std::string& keys) {
+    const Case settings = parse_case(keys + "\ninitial.kind = 'synthetic'", "case");
+    return share_left_by_bursts(settings) * expected_dt(settings);
+  };
+  const std::string start1000 = R"(
+    grid = { size = [1.2, 1, 0.602], cells = [144, 128, 160], stretch = 2.8 }
+    walls.top = "free-slip"
+    flow.re_bulk = 20000
+  )";
+  EXPECT_NEAR(planned(start1000 + "time.end_time = 2"), 0.0047, 0.0008);
+  EXPECT_NEAR(planned(start1000 + "time.end_time = 16"), 0.0076, 0.001);
+  EXPECT_EQ(planned(start1000 + "time = { steps = 9, dt = 0.01 }"), 0.01);
+  EXPECT_NEAR(planned(R"(
+    grid = { size = [1.25, 2, 0.49], cells = [80, 192, 56], stretch = "natural" }
+    flow.re_bulk = 10000
+    time.end_time = 1000)"),
+              0.0211, 0.002);
+}
+
 TEST(ExpectedDt, IsShorterOverRoughGroundUnlessItIsFixed) {
   const auto expected_with = [](const std::string& more) {
     return expected_dt(
