@@ -128,3 +128,9 @@ So do [a restore, the transposing solves and an export](bugs/flips-in-restores-s
 
 After [copies gained their checks](bugs/flip-in-the-viscosity-gets-through.md), `small.toml` was run for 45 steps on 48 cells each way, with `--threads 2`.
 Of 81 flips in double, 18 were caught, and of 52 in mixed precision, 8. The rest had no effect. None of 216 flips in the copies of six settings got through.
+
+## With three threads, and the transposing solves
+
+`small.toml` was run for 24 steps on 96 x 64 x 32 cells and two pencils. Two of 700 flips got through, and `--attribute` traced both. One fell in
+the pool of a stage's sheets, whose short queues have no sums. The other fell in a message's buffer that `LineSpectra::read` had first allocated.
+That sums its messages only once all are written, though the pool may have lent the buffer to another by then. Neither window was closed.

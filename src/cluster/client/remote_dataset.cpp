@@ -59,9 +59,11 @@ struct Target {
   WordSum take(std::string bytes, std::string_view name) const {
     const Index expected =
         is_split ? PackedParts::bytes(box(), is_float()) : box().size() * Index{sizeof(double)};
-    if (std::ssize(bytes) != expected)
+    // A coordinator of an earlier release gives no sum.
+    const bool is_summed = std::ssize(bytes) == expected + Index{sizeof(WordSum)};
+    if (!is_summed && std::ssize(bytes) != expected)
       fail("the cluster sent {} bytes for {} values of {}", bytes.size(), box().size(), name);
-    const WordSum sum = word_sum(bytes_of(bytes));
+    const WordSum sum = word_sum(bytes_of(bytes).subspan(is_summed ? expected : 0));
     if (!is_split) {
       copy_overlap(View::packed(reinterpret_cast<double*>(bytes.data()), box()),
                    std::get<View>(values));
@@ -242,7 +244,7 @@ class RemoteArrays : public SummingSource {
     std::atomic<WordSum> sum = 0;
     for_each_in_lanes(0, std::ssize(slabs), kLanesOfARead, [&](Index index) {
       const Box& slab = slabs[index];
-      Json wanted{{"dataset", id_}, {"array", name}, {"box", slab}};
+      Json wanted{{"dataset", id_}, {"array", name}, {"box", slab}, {"summed", true}};
       if (into.is_split) wanted["fluctuation"] = into.is_float() ? "float32" : "float64";
       sum +=
           into.sub(slab).take(transfer_->carry({"POST", "/v1/datasets/read", wanted.dump()}), name);

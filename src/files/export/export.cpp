@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "analysis/statistics/checked.hpp"
+#include "base/checksum_guard.hpp"
 #include "base/json.hpp"
 #include "case/units.hpp"
 #include "files/export/average_files.hpp"
@@ -177,14 +179,16 @@ void export_results(JobResults& job, const FolderLock& lock, const ExportOptions
   if (!options.has_all_files()) return write_fields();
 
   const Windows windows = observed_in(save).windows;
-  Statistics statistics(settings, windows, *save.arrays,
-                        {options.statistics_from, options.statistics_to});
+  Statistics statistics = checked_statistics(settings, windows, *save.arrays,
+                                             {options.statistics_from, options.statistics_to});
   require_samples(statistics, windows);
   if (options.fields) require_readable_records(folder, settings);
   statistics.add_bulky(*save.arrays);
+  const ChecksumGuard guard([&] { return sum_of_quantities(statistics); }, "the statistics");
   begin_writing();
   OverviewParts parts;
   write_averages(job, save, statistics, folder, parts);
+  guard.verify();
   write_statistics(job, statistics, folder);
   write_turbines(job, id->step, statistics.convergence(), folder, parts);
   write_fields();
@@ -192,6 +196,7 @@ void export_results(JobResults& job, const FolderLock& lock, const ExportOptions
   if (options.fields) export_records(job, lock);
   lock.require_held();
   write_overview(job, &save, &statistics, folder, parts);
+  guard.verify();
 }
 
 }  // namespace millrace::inline files

@@ -205,12 +205,13 @@ HttpResponse read_box(const Call& call) {
   };
   std::string values(
       is_float ? PackedParts::bytes(box, *is_float) : box.size() * Index{sizeof(double)}, '\0');
+  WordSum sum = 0;
   try {
     if (is_float) {
       const PackedParts parts(values.data(), box, *is_float);
-      reader.read_split(array, parts.fluctuation, parts.profile);
+      sum = reader.read_split(array, parts.fluctuation, parts.profile);
     } else {
-      reader.read(array, View::packed(reinterpret_cast<double*>(values.data()), box));
+      sum = reader.read_summed(array, View::packed(reinterpret_cast<double*>(values.data()), box));
     }
   } catch (const Unreadable& error) {
     report_damage();
@@ -228,6 +229,8 @@ HttpResponse read_box(const Call& call) {
     }));
   }
   report_damage();
+  require_as_read(word_sum(bytes_of(values)), sum, array);
+  if (body.value("summed", false)) values += text_of(bytes_of(std::span(&sum, 1)));
   return {200, std::move(values), kBinaryType};
 }
 
