@@ -25,4 +25,10 @@
 | Dissipation over random ground was 2.3% low | Not reproduced. On 32 x 24 x 16 cells, over three time units of one flow, it was 0.21% below that at a sixth of the step. The limit on seepage halves that step, and leaves 0.08% |
 | Flips in a plane's position, an average's period and a spectrum's weight got through | [Fixed](../bugs/flip-in-the-viscosity-gets-through.md) |
 | In double, flatness differed between layouts by up to 3e-3 | Not reproduced. Over 100 steps on 32 x 96 x 32 cells, from both turbulent starts, one and two workers agreed within 3e-10 |
-| At the default step a scalar's rms was 1.9% out, and a turbine's `ww` budget on the moving grid 2 to 4% | Not looked into |
+| A turbine's `ww` budget on the moving grid was 2 to 4% out | Reproduced, in a steady laminar wake on 40 x 16 x 18 cells at a viscosity of 0.002: the residual is 4.0% of the dissipation, 0.9% at half the step, 0.15% at a quarter, and nothing on a grid at rest. It is the step's own loss, as the disc crosses the cells. The terms are within 1.1% of a quarter step's, and the rms velocities within 0.04%, so the bounds hold. The manual was wrong to say that the residual measures only unsteadiness |
+| The sinusoid's roughness function is 3.39, for 3.72 | Not the surface's treatment. In Stokes flow 12, 16, 24 and 32 cells put the equivalent wall at 2.270, 2.336, 2.338 and 2.344 wall units, for an exact 2.3335. With inertia they give 3.404, 3.429, 3.446 and 3.455. So 16 cells miss a tenth of the shortfall. At the validation's own stress the laminar flow gave 8.2, 7.0 and 8.8, probably because it is not steady, so the flow here is a third as fast. The grid's error in the turbulence above is not settled: the finer run's error bar is as large as the miss, and the reference's height is unknown |
+| The tolerance between layouts lasts only 100 steps, and shown steps are accepted within a tolerance | No fix is possible short of the same bits on every layout, which the surface solve cannot give: its sums are cut where the pencils are. Turbulence then magnifies any difference. Nothing was run |
+| Slightly wrong arithmetic, and flips in values that are in use, get through | Only computing every step twice would find them, at twice the cost. Not built |
+| At the default step a scalar's rms was 1.9% out | Not reproduced, and the lead did not give its case. In four steady plumes on the moving grid, from sources about 1 and 3 cells in radius at viscosities of 0.01 and 0.001, the rms is within 0.05% of its peak at a fifth of the step |
+| With a fixed `dt`, 8 of 240 runs under random tables ended 1 to 17% from the exact solution | No bug: the fixed step was too long for the table. I ran seven again. Each has white noise on a wall, with three points in every step, and its worst cell is within three of that wall. A quarter of the step leaves at most 0.14%, and a sixteenth 0.011%. The default step follows such tables |
+| A pulse of `bulk_velocity` within one fixed step delivers no integral | By reading, true. That table is no source but the flow rate itself, which each step meets at its end, so no momentum is lost. The fluid does not travel the pulse's distance. The default step resolves the pulse |
