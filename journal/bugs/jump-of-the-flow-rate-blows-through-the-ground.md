@@ -16,7 +16,10 @@ now follows from its table, and a ramp has a limit of its own. After its passes,
 ground is still, and drops their pressure. A lone wall needed 35 with `rk3` and about 95 with one solve. Its real steps then grow from a
 fiftieth of a cell. At that wall the worst leak is now 0.3% after a ramp of 1e-4, and 0.7% after a start.
 
-**Test.** `NoMoreSeepsThroughAtAJumpOfTheFlowRate`, with ramps of 1e-4 and 1e-9, and `NoMoreSeepsThroughInTheFirstSteps`.
+A model that tested flows then found that those vanishing steps followed a ramp of 1e-9 at time 0, which leaked five times the friction
+velocity. They now end at the start.
+
+**Test.** `NoMoreSeepsThroughAtAnImpulsiveStart`, `NoMoreSeepsThroughAtAJumpOfTheFlowRate`, with ramps of 1e-4 and 1e-9, and `NoMoreSeepsThroughInTheFirstSteps`.
 
 **Cost.** Up to 200 steps' time before a start over ground, and about 50 more steps after it. A ramp of 1e-4 takes 600 steps in all, and
 one of 1e-9 about 1,100. In mixed precision, rounding shows in the drag of single steps under 1e-7: 4% there, and more than the

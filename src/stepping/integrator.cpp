@@ -325,6 +325,8 @@ void Integrator<Real>::stop_in_ground() {
   // pressure. That pressure is only the impulse over a vanishing time, so it is then dropped.
   const double faint =
       kFaintInGround * history_.friction_velocity(settings) / step_size_.shortest_side();
+  // Each ends at the start, so that none follows a table beyond it.
+  const double start = std::exchange(history_.time, history_.time - task.dt);
   History instant;
   instant.dt = instant.dt_before = task.dt;
   for (int step = 0, calm = 0; step < kMostStepsToStop && calm < kCalmStepsToStop; ++step) {
@@ -333,6 +335,7 @@ void Integrator<Real>::stop_in_ground() {
     calm = peaks_.divergence <= faint ? calm + 1 : 0;
   }
   stepper_.await_ghosts();
+  history_.time = start;
   history_.mean_force = 0;
   const Box& box = block.box;
   for (Index j = box.y.begin; j < box.y.end; ++j)

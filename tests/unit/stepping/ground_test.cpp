@@ -214,6 +214,12 @@ TEST_P(EachMethod, NoMoreSeepsThroughInTheFirstSteps) {
     }
 }
 
+TEST_P(EachMethod, NoMoreSeepsThroughAtAnImpulsiveStart) {
+  const Case settings =
+      open_channel_over(lone_wall(), "viscosity = 0.005, bulk_velocity = [[0, 0], [1e-9, 1]]");
+  EXPECT_LT(worst_seepage(settings, GetParam(), simulate(settings, {GetParam()}), 0.1), 0.01);
+}
+
 TEST(Ground, AFenceOfOneCellIsRefusedOnlyInANewJob) {
   for (const InPlane normal : {InPlane{1, 0}, {0, 1}, {1, 1}})
     for (const double base : {0.0, 0.125}) {
