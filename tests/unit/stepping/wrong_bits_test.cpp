@@ -2,6 +2,7 @@
 #include "base/wrong_bits.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -261,6 +262,20 @@ TEST_P(EachMethod, ABlowUpIsNotTakenForWrongBits) {
     EXPECT_THROW(step_on(), BlowUp);
     EXPECT_NO_THROW(simulation.verify());
   });
+}
+
+TEST(Start, KnownIssueAFlipInAFieldThatIsBeingMadeIsFound) {
+  struct Struck : Arrays {
+    explicit Struck(const Arrays& sound) : Arrays(sound) {}
+    void read(std::string_view name, const View& into) override {
+      Arrays::read(name, into);
+      if (!std::exchange(is_spent, true)) flip(*into.first, kSign);
+    }
+    bool is_spent = false;
+  };
+  Struck source(simulate(heated_channel(), {}).arrays);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THROW(simulate(heated_channel(), {.velocity = &source}), WrongBits), "throws nothing");
 }
 
 TEST(Restore, AFlipInAFieldThatIsBeingReadIsFound) {
