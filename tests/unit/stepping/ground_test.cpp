@@ -214,6 +214,12 @@ TEST_P(EachMethod, NoMoreSeepsThroughInTheFirstSteps) {
     }
 }
 
+TEST_P(EachMethod, NoMoreSeepsThroughAtAnImpulsiveStart) {
+  const Case settings =
+      open_channel_over(lone_wall(), "viscosity = 0.005, bulk_velocity = [[0, 0], [1e-9, 1]]");
+  EXPECT_LT(worst_seepage(settings, GetParam(), simulate(settings, {GetParam()}), 0.1), 0.01);
+}
+
 TEST(Ground, AFenceOfOneCellIsRefusedOnlyInANewJob) {
   for (const InPlane normal : {InPlane{1, 0}, {0, 1}, {1, 1}})
     for (const double base : {0.0, 0.125}) {
@@ -239,6 +245,18 @@ Case over_a_thin_fence(double length) {
 TEST(Ground, AShortFenceOfOneCellIsRefusedToo) {
   for (const double length : {3, 7})
     EXPECT_THROW(require_no_idle_keys(over_a_thin_fence(length)), BadInput);
+}
+
+TEST(Ground, AFenceOnAFootingIsRefusedButNotARidge) {
+  const auto check = [](std::array<double, 3> heights) {
+    const auto height = [&](double, double i) {
+      const auto distance = static_cast<std::size_t>(std::abs(i - 5));
+      return distance < heights.size() ? heights[distance] : 0;
+    };
+    require_no_idle_keys(open_channel_over(map_of(12, 24, height), "re_bulk = 200"));
+  };
+  EXPECT_THROW(check({0.4, 0.1, 0}), BadInput);
+  EXPECT_NO_THROW(check({0.45, 0.3, 0.15}));
 }
 
 TEST(Ground, KnownIssueAPostOfOneCellStopsTheFlowUpToItsCrest) {
