@@ -23,6 +23,12 @@ Bytes packed_as_by_that_release(const Json& record) {
 class EarlierReplay : public WeakSavesEitherWay {
  protected:
   void SetUp() override {
+    // That release joined no records.
+    world_.watchers.emplace_back([this](bool /*is_shown*/) {
+      for (auto& [name, machine] : world_.machines.all)
+        for (auto& [id, repair] : machine.repairs)
+          if (!repair.first.parts.empty()) repair.second = ProtectResult{.error = "it cannot join"};
+    });
     finish_alone(with_output(100));
     start_others();
     world_.run_for(0.5);
