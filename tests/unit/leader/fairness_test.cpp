@@ -35,6 +35,21 @@ TEST(Usage, NeverFallsWhenTheLeaderChanges) {
   }
 }
 
+TEST(Growth, AWorkerThatReturnsGoesToTheJobThatLostItAndNotToOneThatWasResized) {
+  World world(4, 1);
+  Case settings = small_case(2, 1'000'000);
+  settings.resources.min_workers = 1;
+  const JobId resized = world.submit(settings), loser = world.submit(settings, "bo");
+  world.run_for(10);
+  Machine& lost = world.machines.all.at(world.status(loser)["nodes"][1]);
+  world.ask("resize", resized, {{"workers", 3}});
+  world.crash(lost);
+  world.run_for(40);
+  world.machines.start(lost);
+  world.run_for(200);
+  EXPECT_EQ(world.status(loser)["workers"], 2);
+}
+
 TEST(Clock, PuttingItBackKeepsTheOrderOfTheQueue) {
   for (const bool has_new_leader : {false, true}) {
     World world(1, 1);

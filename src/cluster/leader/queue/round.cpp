@@ -49,6 +49,12 @@ Index spares_held(const Job& job, Index for_losses) {
   return std::min(std::max(for_losses, slow) + going + doubled, wanted);
 }
 
+Index workers_lost_by(const Job& job) {
+  const AttemptRecord& attempt = *job.next.attempt;
+  const Index own = job.is_rebuild() ? 0 : std::min(attempt.own_workers, full_count(job));
+  return std::max<Index>(own - attempt.layout.ranks(), 0);
+}
+
 }  // namespace
 
 bool is_displaced(const Job& job) {
@@ -189,6 +195,10 @@ Workers Round::to_grow_on(const Job& job, Workers idle) const {
     if (other != &job)
       for (const NodeName& name : other->spares) awaited.insert(find(cluster.workers, name));
   std::erase_if(idle, [&](const Worker* worker) { return awaited.contains(worker); });
+  // Jobs that have lost workers grow back before any other grows beyond its own.
+  if (workers_lost_by(job) == 0)
+    for (const Job* other : running)
+      idle.resize(std::max<Index>(std::ssize(idle) - workers_lost_by(*other), 0));
   return idle;
 }
 
