@@ -182,6 +182,20 @@ TEST_F(WeakSaves, ACancelledJobGetsItsResultsBackAndGoesNoFurther) {
   EXPECT_EQ(world_.ask("resume", job_).status, 400);
 }
 
+TEST_F(WeakSaves, ACancelledJobIsRebuiltOnTheWorkersThatAreLeft) {
+  Case settings = small_case(3, kEndless);
+  settings.resources.min_workers = 3;
+  start(settings);
+  stop_others(3);
+  world_.run_for(30);
+  world_.ask("cancel", job_);
+  for (Index number = 0; number < 3; ++number) world_.crash(world_.machine(number));
+  lose_copies(DatasetKind::save, Step(saved()));
+  start_others(3);
+  world_.ask("drain", "w0005");
+  world_.run_until([&] { return rebuild_attempts() > 0 && protection() >= 0; }, 200);
+}
+
 TEST_F(WeakSaves, AJobThatBlewUpGetsItsResultsBackAndStaysFailed) {
   world_.machines.blow_up_at = Step(108);
   start(with_output(kEndless));
