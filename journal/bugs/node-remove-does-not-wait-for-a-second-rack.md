@@ -10,6 +10,6 @@ manifest the coordinators lacked.
 **Fix.** It waits for as many racks as the dataset has with the absent workers, as far as the disks that have room could give them. It asks what a
 drain asks.
 
-**Test.** `WideCode.AWorkerIsRemovedOnlyOnceTwoRacksAreSurvivedAgain`.
+**Test.** `WideCode.AWorkerIsRemovedOnlyOnceTwoRacksAreSurvivedAgain`, and `UnknownFiles`.
 
 **Cost.** A removal can be refused for longer.

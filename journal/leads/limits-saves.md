@@ -12,3 +12,7 @@
 | A job whose shown steps cannot be repeated stays paused, and `--new-realisation` leaves a gap | No fix is possible: those rows can come only from arithmetic that is gone, and the brief asks for a pause rather than other numbers. A change of layout or of `[output]` since a fallback no longer causes it |
 | Some stops leave shown steps unsaved | No data is lost. Those steps are computed again, bit for bit, and each stop on that list is one that cannot wait for a save, or that its user has told not to. `cluster down` is the exception, and was left so |
 | Saves may be 30 minutes apart, and a loss in a handover restarts from the save | No data is lost, only time. Unsaved steps are computed again and shown once |
+| `run` has one worker by default | No fix is possible. All its workers would share one disk, so more copies would survive nothing more |
+| A rebuild needs the old build, and follows at most 200 changes | Other arithmetic cannot give the saved bits. Either limit matters only after a loss beyond the `protection` that was shown |
+| Attempts without progress are tried again without end | The job says why, and keeps its save. Giving up would turn a passing fault into a stop that needs its user |
+| A finished job can pause with its save lost | Its results do not change. They are out of reach after a loss beyond `protection`, and come back with the same checksums or not at all |

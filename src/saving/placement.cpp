@@ -19,6 +19,8 @@ constexpr Index kMostLopsided = 16;
 // A wide code's holders are the best spread among this many more nodes. That evens out racks which
 // lack a few machines, and no node holds over a fifth more than its share for it.
 constexpr Index kSpareCandidates = 4;
+// To survive a further rack, a node may hold up to this many times its share.
+constexpr Index kMostShares = 2;
 
 constexpr Index kAbsent = -1;
 
@@ -109,6 +111,16 @@ std::vector<Index> ring_of(const Census& census) {
   return ring;
 }
 
+// The fewest racks whose loss takes more than `spare` of the nodes.
+Index racks_to_lose(const Census& census, std::span<const Index> nodes, Index spare) {
+  std::vector<Index> with_at_least(nodes.size() + 1);  // racks, by their count of these nodes
+  census.count_by_rack(nodes, [&](Index /*place*/, Index so_far) { ++with_at_least[so_far]; });
+  Index racks = 0;
+  for (Index size = std::ssize(nodes); size > 0; --size)
+    for (; spare >= 0 && racks < with_at_least[size]; ++racks) spare -= size;
+  return racks;
+}
+
 // Takes one owner's holders from the nodes that follow it.
 class HolderChoice {
  public:
@@ -124,8 +136,26 @@ class HolderChoice {
 
   Index data_fragments() const { return count_ == 0 ? 0 : std::max<Index>(count_ - parity_, 1); }
 
+  // Where racks differ in size, it looks further only if that lets the shard survive more of them.
   std::vector<Index> holders(std::span<const Index> ring, Index start) const {
-    const Index wanted = count_ + (is_wide() ? kSpareCandidates : 0);
+    std::vector<Index> near = best_among(ring, start, count_ + (is_wide() ? kSpareCandidates : 0));
+    const Index racks = racks_to_lose(census_, near, parity_);
+    if (!could_take_more_than(racks)) return near;
+    std::vector<Index> far = best_among(ring, start, kMostShares * count_);
+    return racks_to_lose(census_, far, parity_) > racks ? far : near;
+  }
+
+ private:
+  bool is_wide() const { return count_ == kWideCode.fragments(); }
+
+  // Whether the fragments, if spread evenly, would outlast the loss of so many other racks.
+  bool could_take_more_than(Index racks) const {
+    const Index others = census_.racks() - (rack_ == kAbsent ? 0 : 1);
+    return mates_ == 0 && others > 0 &&
+           racks * (count_ / others) + std::min(racks, count_ % others) <= parity_;
+  }
+
+  std::vector<Index> best_among(std::span<const Index> ring, Index start, Index wanted) const {
     std::vector<Index> nodes;
     nodes.reserve(wanted);
     for (Index turn = 0, mates = 0; turn < std::ssize(ring) && std::ssize(nodes) < wanted; ++turn)
@@ -135,9 +165,6 @@ class HolderChoice {
     while (std::ssize(nodes) > count_) nodes.erase(nodes.begin() + last_of_fullest_rack(nodes));
     return nodes;
   }
-
- private:
-  bool is_wide() const { return count_ == kWideCode.fragments(); }
 
   void count_for(Code code) {
     parity_ = code.parity;
@@ -169,16 +196,6 @@ class HolderChoice {
   Index parity_ = 0;
   Index mates_ = 0;  // the most holders that may share the owner's rack
 };
-
-// The fewest racks whose loss takes more than `spare` of the nodes.
-Index racks_to_lose(const Census& census, std::span<const Index> nodes, Index spare) {
-  std::vector<Index> with_at_least(nodes.size() + 1);  // racks, by their count of these nodes
-  census.count_by_rack(nodes, [&](Index /*place*/, Index so_far) { ++with_at_least[so_far]; });
-  Index racks = 0;
-  for (Index size = std::ssize(nodes); size > 0; --size)
-    for (; spare >= 0 && racks < with_at_least[size]; ++racks) spare -= size;
-  return racks;
-}
 
 Protection protection_on(const Census& census, const Placement& placement) {
   const Index owner = census.find(placement.owner);

@@ -152,13 +152,15 @@ class Planner {
         placement, [&](const NodeName& node) { return is_leaving(means_.sites, node); }));
   }
 
-  // Replaced fragments stay on their disks. So a shard that has some is coded anew only for what is
+  // Replaced fragments stay for a while. So a shard that has some is coded anew only for what is
   // kept, and into few data fragments, which take the most room, only for full protection.
   Merit merit_of(const Protection& protection, const Placement& placement) const {
     Protection wanted = weakest(protection, goal_);
     const Index k = placement.data_fragments;
     if (named_.data_fragments > 1 && k != named_.data_fragments)
-      wanted = weakest(wanted, k < kWidenedCode.data ? kFullProtection : means_.most_kept);
+      wanted =
+          weakest(wanted, k < kWidenedCode.data || !means_.has_room_to_recode ? kFullProtection
+                                                                              : means_.most_kept);
     const auto up_to = [&](const Protection& most) {
       const Protection counted = weakest(wanted, most);
       return Level(counted.workers, counted.racks);
@@ -171,11 +173,18 @@ class Planner {
     return best_merit_ == merit_of(goal_, {.data_fragments = named_.data_fragments});
   }
 
+  // That is not done for a second rack, or all whole shards would crowd into the smallest.
+  bool moves_a_settled_shard(const Placement& placement) const {
+    return copy_on(sound_, placement.owner) != CopyKind{} && !sound_.owner.empty() &&
+           !is_leaving(means_.sites, sound_.owner) && means_.can_own(sound_.owner);
+  }
+
   void weigh(const Placement& placement) {
     // A new shape is of no use with empty places, since a narrower one would do better.
     const Index k = placement.data_fragments;
     if (k > 1 && k != named_.data_fragments && has(placement.holders, "")) return;
-    const Protection protection = protection_at(placement, means_.sites);
+    Protection protection = protection_at(placement, means_.sites);
+    if (moves_a_settled_shard(placement)) protection = up_to_one_rack(protection);
     const Merit merit = merit_of(protection, placement);
     if (protection.workers < 0 || !(protection >= kept_) || merit <= best_merit_) return;
     best_merit_ = merit;

@@ -31,6 +31,7 @@ struct Means {
   std::function<bool(const NodeName& owner, const NodeName& holder)> can_send;
   Protection goal;                         // more than this is not worth a repair
   Protection most_kept = kFullProtection;  // up to this, nothing that the shard has is given up
+  bool has_room_to_recode = true;          // for more than full protection
 };
 
 // Nothing if the placement has no place for that node.

@@ -4,6 +4,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/drains.hpp"
 #include "cluster/leader/data/fallback.hpp"
+#include "cluster/leader/data/removal.hpp"
 
 namespace millrace::model {
 namespace {
@@ -94,6 +95,8 @@ TEST(UnknownFiles, KeepTheirWorkerWhileTheNamedHoldersAreUnheardOrTheManifestIsL
   leader::forget(cluster, id);
   cluster.lost_datasets[id] = false;
   EXPECT_TRUE(leader::is_in_use(cluster, worker));
+  worker.record.down = true;
+  EXPECT_TRUE(leader::reason_to_keep(cluster, worker));
 }
 
 TEST_F(FormerHolders, OneIsNotShownAsDrainedWhileTheSaveMayNeedItsFiles) {

@@ -5,7 +5,7 @@
 #include "cluster/leader/state/records.hpp"
 #include "cluster/leader/state/shard_table.hpp"
 #include "leader/protection_audit.hpp"
-#include "leader/running_job.hpp"
+#include "leader/weak_saves.hpp"
 #include "saving/rebuilding.hpp"
 
 namespace millrace::model {
@@ -233,6 +233,85 @@ TEST(WideCode, AWorkerIsRemovedOnlyOnceTwoRacksAreSurvivedAgain) {
   for (const double limit = run.world.now + 900; run.world.ask("remove", dead).status != 200;)
     ASSERT_LT(run.world.now, limit);
   EXPECT_EQ(run.protection()["racks"], 2);
+}
+
+// A finished job's save is coded anew. A running job's new saves need the worker.
+TEST(WideCode, ADrainCostsNoSecondRack) {
+  for (const auto& [steps, state] : {std::pair(Index{10}, "drained"), {kEndless, "draining"}}) {
+    WideJob run(25, 4, steps, 5);
+    ASSERT_EQ(run.protection()["racks"], 2);
+    run.world.ask("drain", "w0024");
+    run.world.run_for(60);
+    EXPECT_EQ(run.world.leader().workers()[24]["state"], state);
+    EXPECT_EQ(run.protection()["racks"], 2);
+    run.world.machines.add().info.rack = run.world.machine(24).info.rack;
+    run.drain({24, 25});
+    EXPECT_EQ(run.protection()["racks"], 2);
+  }
+}
+
+TEST(WideCode, WholeShardsDoNotCrowdIntoARackThatIsShortOfAWorker) {
+  for (const bool is_drained : {false, true}) {
+    WideJob run(25, 4, 10, 5);
+    const Manifest before = run.manifest();
+    is_drained ? void(run.world.ask("drain", "w0024")) : run.stop({24, 25});
+    run.world.run_for(30);
+    run.world.replace_leader(1);
+    run.world.run_for(30);
+    for (std::size_t n = 0; n < before.shards.size(); ++n)
+      EXPECT_EQ(run.manifest().shards[n].placement.owner, before.shards[n].placement.owner);
+    EXPECT_TRUE(is_drained || run.manifest().shards[0].placement.data_fragments == kWideCode.data);
+  }
+}
+
+TEST(WideCode, WorkersThatAreAddedToOneRackCostNoRack) {
+  for (const auto& [workers, racks, added] : {std::tuple(25, 5, 5), {25, 5, 15}, {12, 6, 4}}) {
+    WideJob run(workers, 8, kEndless, racks);
+    ASSERT_EQ(run.protection()["racks"], 2);
+    for (Index more = 0; more < added; ++more)
+      run.world.machines.add().info.rack = run.world.machine(0).info.rack;
+    run.world.run_for(8);
+    EXPECT_EQ(run.protection()["racks"], 2) << workers << " and " << added;
+  }
+}
+
+TEST(WideCode, ARackThatOutgrowsTheRestPinsNoFallback) {
+  World world(17, 1, 1);
+  world.machine(16).info.rack = "small";
+  const JobId job = world.submit(small_case(1, kEndless));
+  world.run_for(20);
+  ASSERT_EQ(world.status(job)["protection"]["rack"], true);
+  world.machines.add().info.rack = world.machine(0).info.rack;
+  world.run_for(700);
+  EXPECT_TRUE(progress_of(world.store, job)->fallbacks.empty());
+}
+
+TEST(WideCode, DataIsCodedAnewBeyondFullProtectionOnlyIfDisksAreHalfFree) {
+  WideJob run(24, 4);
+  for (auto& [name, machine] : run.world.machines.all)
+    machine.stored_bytes = machine.foreign_bytes = machine.info.disk_bytes / 5 * 3;
+  run.stop({20, 24});
+  run.world.run_for(60);
+  EXPECT_EQ(run.protection()["workers"], 5);
+  for (auto& [name, machine] : run.world.machines.all) machine.foreign_bytes = 0;
+  run.world.run_until([&] { return run.protection()["workers"] == 6; }, 60);
+}
+
+TEST(WideCode, NoSaveWaitsForRoomThatOnlyASecondRackTakes) {
+  WideJob run(12, 4, kEndless, 6);
+  ASSERT_EQ(run.protection()["racks"], 2);
+  run.world.watchers.emplace_back([&](bool /*is_shown*/) {
+    const bool has_two = !progress_of(run.world.store, run.job)->fallbacks.empty();
+    for (auto& [name, machine] : run.world.machines.all) {
+      leave_room(machine, has_two ? 0 : machine.info.disk_bytes / 2);
+      machine.full_until = has_two ? kForEver : 0;
+      machine.hides_fullness = true;
+    }
+  });
+  run.stop({11, 12});
+  const Index later = run.world.seen[run.job].step + 400;
+  run.world.run_until([&] { return run.world.seen[run.job].saved_step > later; }, 200);
+  EXPECT_EQ(run.protection()["workers"], 3);
 }
 
 TEST(ShardTable, HasTheBytesThatWereFirstStored) {

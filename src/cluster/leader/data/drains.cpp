@@ -49,7 +49,7 @@ std::optional<std::string> why_still_draining(const Cluster& cluster, const Work
         "`millrace status {0}`",
         id->job);
   const Protection elsewhere = best_protection(cluster.storage, size_of(cluster));
-  const Protection most_kept = most_that_is_kept(most_that_is_asked(cluster));
+  const Protection most_kept = most_that_is_kept(asked_despite_drains(cluster));
   for (const auto& [id, dataset] : cluster.datasets) {
     if (!dataset.protection || !needs_worker(cluster, dataset, worker)) continue;
     const std::string_view what = id.kind == DatasetKind::upload ? "upload" : "job";

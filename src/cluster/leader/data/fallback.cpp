@@ -14,6 +14,7 @@ namespace {
 
 // For so long a job lacks room to save, rather than give up the way to lost output.
 constexpr double kLongestCrampedSeconds = 600;
+constexpr double kJustStoredSeconds = 2;  // longer than the time between two rounds
 
 // A worker that is being drained still counts for a job whose last save it holds, while it is up.
 Protection best_for(const Cluster& cluster, const Job& job) {
@@ -27,11 +28,14 @@ Protection best_for(const Cluster& cluster, const Job& job) {
 // Weighs a job's fallbacks against what follows them.
 class Scales {
  public:
-  Scales(const Cluster& cluster, const Job& job)
+  // Saves that lack room do not wait for the sake of a second rack.
+  Scales(const Cluster& cluster, const Job& job, bool lacks_room = false)
       : cluster_(cluster),
         job_(job),
         output_(output_of(cluster, job)),
-        needs_(cluster, best_for(cluster, job), up_nodes(cluster)) {}
+        needs_(cluster,
+               lacks_room ? up_to_one_rack(best_for(cluster, job)) : best_for(cluster, job),
+               up_nodes(cluster)) {}
 
   Protection wanted_of(const SavePoint& fallback) const {
     return needs_.wanted_for(dataset_of(cluster_, job_, fallback), fallback.protection);
@@ -121,8 +125,13 @@ void drop_needless_fallbacks(Cluster& cluster, Job& job) {
 void note_protection(Cluster& cluster, const Job& job, const std::optional<DatasetId>& save,
                      std::optional<Protection>& had) {
   const Dataset* const dataset = save ? find(cluster.datasets, *save) : nullptr;
-  if (dataset == nullptr || !dataset->protection || !had || *had >= *dataset->protection) return;
-  had = strongest(*had, *dataset->protection);
+  if (dataset == nullptr || !dataset->protection || !had) return;
+  Protection most = *dataset->protection;
+  // After a repair, as at its commit, its copies on workers that are off count too.
+  if (cluster.now - dataset->changed_at < kJustStoredSeconds)
+    most = strongest(most, protection_on(*dataset->durable, listed_nodes(cluster)));
+  if (*had >= most) return;
+  had = strongest(*had, most);
   cluster.touch(job.id);
 }
 
@@ -133,18 +142,23 @@ bool may_be_read_again(const Cluster& cluster, const Job& job, const SavePoint& 
 
 // The last save then stands in for the fallback, on the workers that lose it. So it must stay until
 // a later one is as safe as the fallback has been, or stands in for it in turn.
-void stand_in(Cluster& cluster, Job& job, const SavePoint& fallback) {
+void stand_in(Cluster& cluster, Job& job, const SavePoint& fallback, bool lacks_room) {
   std::optional<Protection>& had = job.progress().saved_protection;
-  if (had) had = strongest(*had, Scales(cluster, job).wanted_of(fallback));
+  if (had) had = strongest(*had, Scales(cluster, job, lacks_room).wanted_of(fallback));
   cluster.touch(job.id);
+}
+
+bool has_long_been_cramped(const Cluster& cluster, const Job& job) {
+  return job.cramped_since && cluster.now - *job.cramped_since > kLongestCrampedSeconds;
 }
 
 // Whether the job can do without every copy of its fallback.
 bool is_covered_everywhere(const Cluster& cluster, const Job& job, const SavePoint& fallback,
-                           bool despite_lost_output) {
+                           bool lacks_room) {
   const Dataset* const dataset = fallback.save ? dataset_of(cluster, job, fallback) : nullptr;
   if (dataset == nullptr) return false;
-  const Cover cover = Scales(cluster, job).cover_of(fallback, despite_lost_output);
+  const Cover cover = Scales(cluster, job, lacks_room)
+                          .cover_of(fallback, lacks_room && has_long_been_cramped(cluster, job));
   const std::set<NodeName> holders = holders_of(cluster, *dataset);
   return !holders.empty() && std::ranges::all_of(holders, [&](const NodeName& node) {
     return cover.includes(cluster.workers.at(node));
@@ -164,7 +178,7 @@ std::set<NodeName> thin_out(Cluster& cluster, Dataset& dataset, std::vector<Work
     std::erase_if(workers, [&](const Worker* worker) { return !cover.includes(*worker); });
   }
   if (workers.empty()) return {};
-  for (const auto& [job, point] : keepers) stand_in(cluster, *job, point);
+  for (const auto& [job, point] : keepers) stand_in(cluster, *job, point, false);
   std::set<NodeName> freed;
   for (Worker* const worker : workers)
     if (set_aside(cluster, dataset, *worker)) freed.insert(worker->name());
@@ -193,10 +207,6 @@ bool is_cramped(Cluster& cluster, const Job& job) {
   const auto has_room = [&](const Worker* worker) { return usable_bytes(*worker) >= bytes; };
   return std::ranges::any_of(attempt.members, is_filled) &&
          std::ranges::count_if(healthy_workers(cluster), has_room) < attempt.machines();
-}
-
-bool has_long_been_cramped(const Cluster& cluster, const Job& job) {
-  return job.cramped_since && cluster.now - *job.cramped_since > kLongestCrampedSeconds;
 }
 
 // A job that cannot even start has no save that could fail.
@@ -232,22 +242,21 @@ void advance_save(Cluster& cluster, Job& job, const DatasetId& save, const Row& 
   drop_needless_fallbacks(cluster, job);
   drop_fallbacks(cluster, job, [&](const SavePoint& fallback) {
     const bool goes = is_covered_everywhere(cluster, job, fallback, false);
-    if (goes) stand_in(cluster, job, fallback);
+    if (goes) stand_in(cluster, job, fallback, false);
     return goes;
   });
 }
 
 void make_room_for_saves(Cluster& cluster, Job& job) {
   const Index bytes = disk_bytes_of_a_save(cluster, job);
-  const bool despite_lost_output = has_long_been_cramped(cluster, job);
   drop_fallbacks(cluster, job, [&](const SavePoint& fallback) {
     Dataset* const dataset = fallback.save ? find_committed(cluster, *fallback.save) : nullptr;
     if (dataset == nullptr || dataset->next.kept || !is_only_in_reserve(cluster, *dataset))
       return false;
     const std::vector<Worker*> cramped = cramped_by(cluster, *dataset, bytes);
     if (cramped.empty()) return false;
-    if (is_covered_everywhere(cluster, job, fallback, despite_lost_output)) {
-      stand_in(cluster, job, fallback);
+    if (is_covered_everywhere(cluster, job, fallback, true)) {
+      stand_in(cluster, job, fallback, true);
       tell(cluster, job, "save",
            fmt::format("{} is let go, since saves lack room", name_of(fallback)));
       return true;

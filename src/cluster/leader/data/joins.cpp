@@ -110,10 +110,9 @@ Index most_shard_bytes(const Job& job) {
 
 // Their join could not take their place until the workers that are away or full can serve again.
 void put_off_safer_ones(const Cluster& cluster, std::vector<Candidate>& candidates) {
-  const Index size = size_of(cluster);
-  if (std::ssize(cluster.storage) == size) return;
-  const Protection at_hand = best_protection(cluster.storage, size);
-  const Protection asked = most_that_is_asked(cluster);
+  if (cluster.storage.size() == cluster.workers.size()) return;
+  const Protection at_hand = best_protection(cluster.storage, size_of(cluster));
+  const Protection asked = asked_despite_drains(cluster);
   if (at_hand >= asked) return;
   const Needs needs(cluster, asked, {});
   for (Candidate& each : candidates)
@@ -245,7 +244,7 @@ void let_parts_go(Cluster& cluster) {
 }
 
 bool is_as_safe_as_its_parts(const Cluster& cluster, const Dataset& joined) {
-  const Needs needs(cluster, most_that_is_asked(cluster), staying_nodes(cluster));
+  const Needs needs(cluster, asked_despite_drains(cluster), staying_nodes(cluster));
   return std::ranges::all_of(joined.next.replaces, [&](const DatasetId& id) {
     return needs.gives(&joined, wanted_of_a_join(needs, cluster.datasets.at(id)));
   });

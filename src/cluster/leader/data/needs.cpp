@@ -62,10 +62,28 @@ Protection most_that_is_asked(const Cluster& cluster, const Worker* absent) {
       cluster, [&](const Worker& worker) { return !worker.record.drained && &worker != absent; }));
 }
 
+Protection asked_despite_drains(const Cluster& cluster) {
+  Protection asked = most_that_is_asked(cluster);
+  const std::vector<StorageNode> nodes = nodes_where(cluster, [](const Worker& worker) {
+    return !worker.record.drained || (!worker.record.down && !worker.is_doomed());
+  });
+  const Index size = size_of(cluster);
+  const bool is_made_small = size < kNodesForWideCode && std::ssize(nodes) >= kNodesForWideCode;
+  if (std::ssize(nodes) > size && !is_made_small)
+    asked.racks = std::max(asked.racks, std::min(best_protection(nodes).racks, asked.workers));
+  return asked;
+}
+
 Protection most_that_is_kept(const Protection& asked) { return strongest(asked, kFullProtection); }
 
 Needs::Needs(const Cluster& cluster, const Protection& asked, std::vector<StorageNode> sure)
-    : asked_(asked), sure_(std::move(sure)), listed_(listed_nodes(cluster)) {}
+    : asked_(asked),
+      sure_(std::move(sure)),
+      listed_(listed_nodes(cluster)),
+      most_kept_(most_that_is_kept(asked)) {
+  // One rack may have grown too large for the rest to hold its data.
+  if (asked.racks == 0) most_kept_.racks = up_to_full(best_protection(listed_)).racks;
+}
 
 // A repair leaves the copies of absent workers out of the manifest, and finds them again if they
 // are needed. So a dataset may be as safe as it ever was.
@@ -76,7 +94,7 @@ Protection Needs::wanted_for(const Dataset* dataset, const std::optional<Protect
   const Protection once =
       had.value_or(Protection{depth, copies.former_holders().empty() ? 1 : depth});
   return strongest(weakest(once, asked_),
-                   weakest(protection_on(dataset->next, listed_), most_that_is_kept(asked_)));
+                   weakest(protection_on(dataset->next, listed_), most_kept_));
 }
 
 // Copies on a worker that has restarted count once they are checked.

@@ -5,6 +5,7 @@
 #include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/machines/claims.hpp"
+#include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
 
 namespace millrace::leader {
@@ -39,6 +40,8 @@ bool awaits_rebuilding(const Cluster& cluster, const Dataset& dataset, const Wor
     return false;
   const std::vector<StorageNode> rest = staying_nodes(cluster);
   Protection best = best_protection(rest, size_of(cluster));
+  const bool needs_recoding = std::ssize(rest) <= kWideCode.fragments();
+  if (needs_recoding && !has_room_to_recode(cluster)) best = up_to_full(best);
   if (best.racks > 1)
     best.racks =
         std::clamp<Index>(std::min(best_protection(cluster.storage, size_of(cluster)).racks,

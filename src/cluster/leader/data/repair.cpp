@@ -79,6 +79,7 @@ void Repairer::on_tick() {
     }
     if (dataset.inspect_at <= cluster_.now || dataset.inspected > 0) due.push_back(&dataset);
   }
+  if (!due.empty()) has_room_to_recode_ = has_room_to_recode(cluster_);
   // In turn, so that one which cannot be mended does not take every tick.
   std::ranges::stable_sort(due, {}, &Dataset::inspected_at);
   for (Dataset* const dataset : due)
@@ -126,7 +127,11 @@ bool Repairer::update_nodes() {
     if (const Site* const site = find(sites_, node.name); site != nullptr && !site->is_leaving)
       targets_.push_back(node.name);
   best_ = best_protection(staying, size_of(cluster_));
-  most_kept_ = most_that_is_kept(most_that_is_asked(cluster_));
+  // Data is not spread, or coded anew, for racks that hang on a worker which is down.
+  if (best_.racks > 1)
+    best_.racks = std::clamp<Index>(
+        best_protection(staying_nodes(cluster_), size_of(cluster_)).racks, 1, best_.racks);
+  most_kept_ = most_that_is_kept(asked_despite_drains(cluster_));
   return true;
 }
 
@@ -257,7 +262,8 @@ bool Repairer::rebuild(Dataset& dataset, const ShardRecord& shard, const Holding
   const Protection goal = goal_for(shard.placement);
   work_left_ -= kWorkOfAPlan + std::ssize(sites_);
   const std::optional<Placement> plan = plan_rebuilding(
-      holdings, {sites_, targets_, can_own, can_send, goal, most_kept_}, shard.rank.value);
+      holdings, {sites_, targets_, can_own, can_send, goal, most_kept_, has_room_to_recode_},
+      shard.rank.value);
   if (!plan) return false;
 
   // One that has only just gone, or that a new leader has yet to hear, is soon back or lost.

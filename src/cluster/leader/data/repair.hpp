@@ -42,6 +42,7 @@ class Repairer {
   std::vector<NodeName> targets_;
   Protection best_;  // that the sites that are not drained allow
   Protection most_kept_;
+  bool has_room_to_recode_ = false;
   std::map<NodeName, std::set<DatasetId>> waiting_;  // for a busy worker
 };
 

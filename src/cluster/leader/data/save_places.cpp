@@ -3,6 +3,7 @@
 #include <unordered_set>
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/reach.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -23,9 +24,10 @@ Placements place_on(const Cluster& cluster, const Job& job, const Nodes& nodes) 
   return place_within_reach(cluster, owners, nodes, members);
 }
 
-bool is_as_safe(const Cluster& cluster, const Placements& these, const Placements& others) {
+bool is_as_safe(const Cluster& cluster, const Placements& these, const Placements& others,
+                const Protection& most = kFullProtection) {
   const Nodes up = up_nodes(cluster);
-  return protection_of(these, up) >= up_to_full(protection_of(others, up));
+  return protection_of(these, up) >= weakest(protection_of(others, up), most);
 }
 
 // Workers that are being drained keep their part in a job's saves while those would be weaker
@@ -48,8 +50,10 @@ Nodes holders_for(const Cluster& cluster, const Job& job) {
   // Cluster::storage learns of a drain at the next tick.
   for (const StorageNode& node : storage)
     if (std::ranges::count(all, node.name, &StorageNode::name) == 0) all.push_back(node);
-  return is_as_safe(cluster, place_on(cluster, job, storage), place_on(cluster, job, all)) ? storage
-                                                                                           : all;
+  const Protection most = strongest(kFullProtection, {0, asked_despite_drains(cluster).racks});
+  return is_as_safe(cluster, place_on(cluster, job, storage), place_on(cluster, job, all), most)
+             ? storage
+             : all;
 }
 
 // A shard in flight starts again when its placement changes, so change only those that must.
