@@ -23,4 +23,5 @@ velocity. They now end at the start.
 
 **Cost.** Up to 200 steps' time before a start over ground, and about 50 more steps after it. A ramp of 1e-4 takes 600 steps in all, and
 one of 1e-9 about 1,100. In mixed precision, rounding shows in the drag of single steps under 1e-7: 4% there, and more than the
-drag itself at 1e-9. Those steps carry no weight in any mean over time. The drag still rings for some tens of steps after each corner.
+drag itself at 1e-9. I first let that pass, since those steps carry no weight in a mean. A model that tested flows showed the wrong rows,
+so a new job in mixed precision is now refused such a jump (`AJumpOfTheFlowRateIsRefusedOnlyInMixedPrecision`). The drag still rings for some tens of steps after each corner.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/error.hpp"
 #include "case/drives.hpp"
 #include "case/relief.hpp"
 #include "case/scales.hpp"
@@ -23,6 +24,12 @@ constexpr double kEaseOfSteadyForce = 25;
 constexpr double kFirstCrossing = 0.02;
 // Of the time. A much shorter step would be lost in its rounding.
 constexpr double kShortestStep = 1e-14;
+// In a step in which the flow moves less far, a float's rounding is over a hundredth of the drive.
+constexpr double kShortestWayInFloat = 1e-5;
+
+bool stands_in_the_way(const Case& settings) {
+  return relief_of(settings).exists() && relief_of(settings).period(settings.grid).size() > 1;
+}
 
 // The highest rate that any change of the forces asks for at one time.
 class Jolts {
@@ -102,9 +109,7 @@ double rate_for_seepage(double seepage, double friction_velocity) {
 }
 
 double rate_for_jolts(const Case& settings, double time, double friction_velocity) {
-  if (!relief_of(settings).exists() || relief_of(settings).period(settings.grid).size() == 1 ||
-      friction_velocity == 0)
-    return 0;
+  if (!stands_in_the_way(settings) || friction_velocity == 0) return 0;
   Jolts jolts(time, kMostUnforeseen * friction_velocity);
   if (const double speed = usual_speed(settings); speed > 0)
     jolts.add(0, 0, kFirstCrossing * settings.grid.dx() / speed);
@@ -128,6 +133,25 @@ double rate_for_jolts(const Case& settings, double time, double friction_velocit
     jolts.add_force(force.factor, strongest);
   }
   return jolts.rate();
+}
+
+void require_no_jolt_lost_in_rounding(const Case& settings) {
+  const auto& table = drives_of(settings).along_x;
+  if (settings.solver.precision != Precision::mixed || settings.time.dt || !table ||
+      !settings.flow.bulk_velocity || !stands_in_the_way(settings))
+    return;
+  const double steepest = kMostUnforeseen * greatest_friction_velocity(settings) *
+                          std::max(table->greatest(), -table->least()) / kShortestWayInFloat;
+  const std::vector<Polyline::Point>& points = table->points();
+  for (std::size_t n = 1; n < points.size(); ++n)
+    if (const double change = std::abs(points[n][1] - points[n - 1][1]);
+        change > steepest * (points[n][0] - points[n - 1][0]))
+      fail<BadInput>(
+          "flow.bulk_velocity changes so fast at time {} that, over solid ground, rounding would "
+          "spoil "
+          "the drag. Spread that change over {:.2g} time units, or use solver.precision = "
+          "\"double\"",
+          points[n - 1][0], 1.1 * change / steepest);
 }
 
 }  // namespace millrace::inline cases

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "case/expected_dt.hpp"
+#include "case/ground_steps.hpp"
 #include "case/scales.hpp"
 #include "case/terms/turbines.hpp"
 #include "case/thin_fences.hpp"
@@ -72,6 +73,7 @@ std::vector<std::string> late_table_warnings(const Case& settings) {
 
 void require_no_idle_keys(const Case& settings) {
   require_no_thin_fence(settings);
+  require_no_jolt_lost_in_rounding(settings);
   require_tables_in_job_time(settings);
   if (settings.own.of<terms::Turbines::Settings>().overrun_box)
     fail<BadInput>(

@@ -220,6 +220,18 @@ TEST_P(EachMethod, NoMoreSeepsThroughAtAnImpulsiveStart) {
   EXPECT_LT(worst_seepage(settings, GetParam(), simulate(settings, {GetParam()}), 0.1), 0.01);
 }
 
+TEST(Ground, AJumpOfTheFlowRateIsRefusedOnlyInMixedPrecision) {
+  const auto check = [](double end, Precision precision) {
+    Case settings = open_channel_over(
+        lone_wall(), fmt::format("viscosity = 0.005, bulk_velocity = [[1, 1], [{}, 1.5]]", end));
+    settings.solver.precision = precision;
+    require_no_idle_keys(settings);
+  };
+  EXPECT_THROW(check(1.0001, Precision::mixed), BadInput);
+  EXPECT_NO_THROW(check(1.0001, Precision::full));
+  EXPECT_NO_THROW(check(1.02, Precision::mixed));
+}
+
 TEST(Ground, AFenceOfOneCellIsRefusedOnlyInANewJob) {
   for (const InPlane normal : {InPlane{1, 0}, {0, 1}, {1, 1}})
     for (const double base : {0.0, 0.125}) {
