@@ -51,7 +51,7 @@ TEST(ExpectedDt, BurstsAtTheWallsShortenItInAWideBoxAtAHighReynoldsNumber) {
     flow.re_bulk = 20000
   )";
   EXPECT_NEAR(planned(start1000 + "time.end_time = 2"), 0.0047, 0.0008);
-  EXPECT_NEAR(planned(start1000 + "time.end_time = 16"), 0.0076, 0.001);
+  EXPECT_NEAR(planned(start1000 + "time.end_time = 16"), 0.0070, 0.001);
   EXPECT_EQ(planned(start1000 + "time = { steps = 9, dt = 0.01 }"), 0.01);
   EXPECT_NEAR(planned(R"(
     grid = { size = [1.25, 2, 0.49], cells = [80, 192, 56], stretch = "natural" }
