@@ -97,6 +97,33 @@ def test_a_newer_folder_prevails_though_it_has_started_beside_an_empty_one(start
         nodes.wait_for_all()
 
 
+def test_a_backup_that_has_run_gives_way_to_a_survivor_that_started_first(start_cluster, tmp_path):
+    with Nodes(start_cluster(workers=1, coordinators=3)) as nodes:
+        newer, empty, late = names = nodes.coordinators
+        wait_until_all_pass(nodes, "vouched_age", 0)
+        nodes.kill(*names)
+        for name in names:
+            shutil.copytree(nodes.data(name), tmp_path / name)
+        nodes.start(*names)
+        wait_until_all_pass(nodes, "vouched_age", 3)
+        nodes.kill(*names, *nodes.workers)
+        newest = max(record(nodes, name)["age"] for name in names)
+        nodes.data(newer).rename(tmp_path / "newer")
+        for name in names:
+            nodes.put_back(name, tmp_path / name)
+        nodes.start(*names)
+        wait_until_all_pass(nodes, "age", 0, beyond=newest)
+        nodes.kill(*names)
+        nodes.put_back(newer, tmp_path / "newer")
+        (nodes.data(newer) / "sole-survivor").touch()
+        nodes.start(newer, late)
+        wait_until((nodes.data(late) / "set-aside").exists, timeout=30)
+        shutil.rmtree(nodes.data(empty))
+        nodes.start(empty, *nodes.workers)
+        nodes.wait_for_all()
+        assert not (nodes.data(newer) / "set-aside").exists()
+
+
 def test_a_backup_that_was_off_as_the_loss_was_accepted_makes_a_quorum(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:

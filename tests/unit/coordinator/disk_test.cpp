@@ -39,6 +39,12 @@ TEST(Disk, OfTwoNewerDisksThatAreNoMajorityTheLatestPrevails) {
             std::vector<std::string>{"b"});
 }
 
+TEST(Disk, ABackupThatHasOnlyAgedDoesNotPrevailOverASurvivor) {
+  const DiskRecord backup{.age = 50, .witnessed = {{"b", 50}}, .witnessed_vouched = {{"b", 2}}};
+  const DiskRecord survivor{.age = 20, .doubted = true, .vouched_age = 20};
+  EXPECT_TRUE(newer_disks({{"a", backup}, {"b", survivor}}, 2).empty());
+}
+
 TEST(Disk, ACopyThatIsSetAsideIsAWholeDataFolderDespiteAnEarlierTry) {
   const TemporaryFolder folder;
   const Site site{.data_folder = folder.path()};

@@ -202,7 +202,9 @@ std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& di
     return ages;
   });
   for (const std::string& name : names) {
-    DiskAges seen = disks.at(name).witnessed;
+    // Backups that run without workers witness each other's ages too.
+    DiskAges seen = disks.at(name).witnessed_vouched;
+    seen.merge(DiskAges(disks.at(name).witnessed));
     if (std::ranges::all_of(disks, [&](const auto& other) {
           return !other.second.doubted || seen[other.first] + kAgeLag >= other.second.vouched_age ||
                  has_left_behind(other.second, *disks.find(name));

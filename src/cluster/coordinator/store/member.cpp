@@ -55,6 +55,15 @@ bool have_undoubted_quorum(const Peers& peers, const Disks& disks) {
   });
 }
 
+// An outdated copy does so even if it was off for the moment in which the newer disk prevailed.
+bool must_give_way(const Site& site, const Peers& peers) {
+  const bool is_only_outdated = !peers.own().disk.doubted;
+  const auto takes_its_place = [&](const Greeting& other) {
+    return other.prevails || (is_only_outdated && other.sole_survivor && !other.disk.doubted);
+  };
+  return peers.count(takes_its_place) > 0 && disks_after_verdicts(peers).at(site.own.name).doubted;
+}
+
 bool has_etcd_data(const Site& site) {
   return std::filesystem::exists(etcd_folder(site) / "member" / "wal");
 }
@@ -168,9 +177,7 @@ Seconds EtcdMember::supervise() {
   has_been_in_a_quorum_ = has_been_in_a_quorum_ || peers_.own().ready;
   if (const auto status = process_ ? process_->exit_status() : std::nullopt)
     return note_exit(*status);
-  if (peers_.count(&Greeting::prevails) > 0 &&
-      disks_after_verdicts(peers_).at(site_.own.name).doubted)
-    give_way();
+  if (must_give_way(site_, peers_)) give_way();
   if (peers_.own().ready && std::filesystem::exists(survivor_file(site_))) {
     peers_.become_unvouched();
     etcd_.require_quorum(peers_.slowness());  // `ready` outlasts a quorum by some seconds
