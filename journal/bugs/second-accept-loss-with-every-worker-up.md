@@ -1,4 +1,4 @@
-# A restore needed a second `accept-loss`, though every worker had been started
+# A restore needed a second `accept-loss`
 
 **Found by.** CI, in one run of `test_a_backup_exports_a_job_that_has_been_archived_since[calls a later leader]`.
 
@@ -15,7 +15,7 @@ script for another bug showed that this deletes a finished job's save on the wor
 So a worker that was off, and has seen more than any other, still stops the cluster.
 
 **Test.** `test_one_order_covers_a_worker_that_calls_a_moment_later`.
-The test that failed left it to chance which worker had seen more, and so asked now and then for what the drill's test forbids. It now has
-both cases: one order must do if the absent worker has seen no more, and a second must be asked for if it has. Both end with the old assertions.
+That wait does not help the test that failed, in which one worker is off. It left it to chance which worker had seen more, and so asked now and then for what the drill's test forbids. It now has
+both cases: one order must do if the absent worker has seen no more, and a second must be asked for if it has. Both end with the old assertions. A model that had not written the change found the old test wrong, and the new pair as strict.
 
 **Cost.** `accept-loss` can take 3 s longer.
