@@ -517,13 +517,25 @@ requeue() {
   exit 124
 }
 
+# Slurm never gives a job back a node that it has dropped.
+has_lost_its_quorum() {
+  local nodes hosts
+  nodes=$(squeue --noheader --jobs="$task" --format=%N) && [ -n "$nodes" ] &&
+    hosts=$(scontrol show hostnames "$nodes") && [ -n "$hosts" ] &&
+    (($(grep -cxF "${heads[@]/#/-e}" <<< "$hosts") < 2))
+}
+
 # Sets `status`: up to 3 if the job has ended, and otherwise 124.
 follow_job() {
-  local watcher timer=
+  local watcher timer='' look_at=0
   millrace watch "$job" > /dev/null &
   watcher=$!
   while is_alive "$watcher" && is_alive "$notice_step" && ! has_had "$time_notice" &&
     ! has_had "$end_notice" && ! have_nodes_had_notice; do
+    if ((SECONDS >= look_at)); then
+      ! has_lost_its_quorum || break
+      look_at=$((SECONDS + 60))
+    fi
     if ! is_alive "$timer"; then
       [ -z "$timer" ] || write_routine_pack || true
       sleep "$pack_every" &

@@ -43,12 +43,14 @@ trap 'kill $(jobs -p); wait' TERM
 wait""",
     "setsid": 'exec "${@:2}"',  # so that a test can signal all that the script has started
     "scontrol": """
+[[ $3 != all || -z $REMAINING ]] || NODES=$REMAINING
 if [[ $1 == show ]]; then printf '%s\\n' $NODES; else echo "$*" >> "$STATE/requests"; fi""",
     "squeue": """
 case $* in
   *%i*) printf '%s RUNNING\\n' $LIVING; cat "$STATE/others"; echo >> "$STATE/looks" ;;
   *%T*) [[ ! -e $STATE/ending ]] || echo COMPLETING ;;
   *%B*) echo "${ITS_FIRST:-${NODES%% *}} all" ;;
+  *%N*) echo all ;;
 esac""",
 }
 # It notes which task moves each part, and cannot pack part 2 while there is a file named `full`.
@@ -506,6 +508,11 @@ def test_it_requeues_if_nodes_are_lost_before_its_first_save(allocation, case, t
     cluster.wait_for("1", lambda status: status["state"] == "paused")
     script.send_signal(signal.SIGUSR1)
     assert status_of(script) > 3
+    assert (tmp_path / "requests").read_text() == "requeue 7\n"
+
+
+def test_it_requeues_once_slurm_has_dropped_two_coordinators_nodes(allocation, case, tmp_path):
+    assert status_of(allocation(case(**ENDLESS), tmp_path / "out", REMAINING="another")) > 3
     assert (tmp_path / "requests").read_text() == "requeue 7\n"
 
 
