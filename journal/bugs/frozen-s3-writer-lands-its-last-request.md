@@ -19,3 +19,8 @@ conditions is as before.
 `S3Answers.AServerThatKnowsNoConditionsStillTakesAGuardedWrite`.
 
 **Cost.** One listing for each file, and that refusal.
+
+**Later.** A model that tested this found that a reboot made the export's own folder count as another, since its mark had the boot's
+id. It now has the host's name (`an_export_is_repeated_with_fewer_files_after_a_reboot`). It also found what stays open: a proxy holds a
+killed export's request, the export is repeated from the same folder without that file, and the request then lands
+(`a_killed_exports_late_field`). Only refusing every such repeat would stop that, and the manual allows them.

@@ -10,3 +10,4 @@ A model that tested the fixes of archives and clients left these.
 | A series with damaged coordinates is replaced without going to `earlier` | Reproduced and fixed: `a_damaged_earlier_copy_is_not_trusted` |
 | Its damaged attributes may stay | True by reading, and not changed. `archive` compares records and coordinates. The attributes come from the job's case, which it does not take off the cluster |
 | `planes()` and `probes()` are opened again by name | [Fixed](../bugs/python-whole-field-changes-under-a-later-export.md) |
+| `submit --after` a finished parent takes an `initial.time` whose snapshot was archived | Reproduced, and no wrong number. The job fails at once, since its parent "has no snapshot at time 0.2" |

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import shutil
+import subprocess
 import threading
 
 import h5py
@@ -10,7 +11,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
-from cluster import background, millrace, wait_until
+from cluster import BINARY, background, millrace, wait_until
 from s3_server import running_s3_server
 
 TABLES = {
@@ -329,6 +330,31 @@ def test_an_export_is_refused_if_a_frozen_one_could_add_a_field_to_it(server, cl
         done = cluster.command("export", 1, "--out", "s3://bucket/fewer", "--no-fields",
                                env=server.environment(), status=2)
         assert "may yet" in done.stderr
+
+
+def test_an_export_is_repeated_with_fewer_files_after_a_reboot(server, cluster, tmp_path):
+    words = "export", "1", "--out", "s3://bucket/reboot"
+    spoil(server, b"/final.h5")
+    cluster.command(*words, env=server.environment(), status=1)
+    server.mend()
+    server.send("PUT", "bucket/reboot/.turns/1-of-1.2", b"ended\n")  # saves the wait
+    (tmp_path / "boot").write_text("another\n")
+    reboot = 'mount --bind boot /proc/sys/kernel/random/boot_id && exec "$0" "$@"'
+    subprocess.run(["unshare", "-rm", "sh", "-c", reboot, BINARY, *words, "--no-fields",
+                    "--cluster", cluster.folder], env=server.environment(), check=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="no condition stops a late request for a file that is still absent")
+def test_a_killed_exports_late_field_is_not_put_beside_a_repeat_without_it(server, cluster):
+    words = "export", 1, "--out", "s3://bucket/buffered"
+    spoil(server, b"/final.h5")
+    cluster.command(*words, env=server.environment(), status=1)
+    server.mend()
+    extend(cluster, 21)
+    done = cluster.command(*words, "--no-fields", env=server.environment(), status=None)
+    server.send("PUT", "bucket/buffered/final.h5", b"of step 20")  # as a proxy that had held it
+    assert done.returncode != 0 or "final.h5" not in server.names_in("bucket/buffered")
 
 
 def test_a_writer_replaces_a_file_that_arrives_just_before_its_own(server, cluster):

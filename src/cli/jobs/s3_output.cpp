@@ -33,6 +33,12 @@ std::string seat_in(const Path& folder) {
       .dump();
 }
 
+// Unlike a seat, it outlasts a restart of the machine.
+std::uint64_t lasting_mark_of(const Path& folder) {
+  return checksum(
+      bytes_of(read_file("/proc/sys/kernel/hostname") + fs::canonical(folder).string()));
+}
+
 // In the order of sending.
 auto staged_by_depth(const Path& within) {
   std::map<int, std::vector<Path>, std::greater<>> by_depth;
@@ -203,8 +209,7 @@ void S3Output::declare_export(const Json& choices) const {
   };
   std::ranges::copy_if(staged, std::inserter(added, added.end()), is_new);
   const std::string start = fmt::format(".turns/{}.from-", writer_);
-  const std::string own =
-      fmt::format("{}{:016x}", start, checksum(bytes_of(seat_in(staging_.root))));
+  const std::string own = fmt::format("{}{:016x}", start, lasting_mark_of(staging_.root));
   for (const auto& [name, size] : found_) {
     if (!name.starts_with(start) || name == own) continue;
     const Json other = Json::parse(place_->read_whole(name));
@@ -212,8 +217,8 @@ void S3Output::declare_export(const Json& choices) const {
         (std::ranges::any_of(other.at("adds"), is_foreign) ||
          (other.at("replaces") == true && other.at("choices") != choices)))
       fail<BadInput>(
-          "an export of other files to {} has fallen silent, and may yet send one; run this in its "
-          "folder, or name another --out",
+          "an export of other files to {} has fallen silent, and may yet send one; run this on its "
+          "machine and in its folder, or name another --out",
           address_);
   }
   const bool replaces =

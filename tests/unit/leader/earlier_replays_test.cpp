@@ -18,6 +18,12 @@ Bytes packed_as_by_that_release(const Json& record) {
   return packed;
 }
 
+TEST(KeptRecords, KnowTheCopyThatAnEarlierReleaseLeftUnfinished) {
+  const Json record{{"life", leader::Life()}, {"kept", {{"begun", 3}, {"authors", {7}}}}};
+  const auto progress = leader::unpack<leader::Progress>(packed_as_by_that_release(record));
+  EXPECT_THAT(progress.kept.beginners, testing::ElementsAre(testing::Pair(7, 3)));
+}
+
 // Its first attempt saved every tenth step up to 100, after step 20 only on w0000. Its second, on
 // the others, has saved steps 35 and 55.
 class EarlierReplay : public WeakSavesEitherWay {

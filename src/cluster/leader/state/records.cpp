@@ -93,6 +93,9 @@ void bring_up_to_date(JobSpec& spec, const Json& stored_settings) {
 }
 
 void bring_up_to_date(Progress& progress, const Json& stored) {
+  for (const Index author :
+       stored.value("kept", Json::object()).value("authors", std::vector<Index>()))
+    progress.kept.beginners.emplace_back(author, progress.kept.begun);
   if (stored.contains("life")) return;
   progress.life = Life::of_earlier_release(stored);
   progress.ticket.number =
