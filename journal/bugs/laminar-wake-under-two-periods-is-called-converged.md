@@ -8,8 +8,9 @@
 unexplained, which is above the limit. Eight leave 1.8e-4, and two turbulent flows left over 2e-2. With few windows, no fit was tried.
 
 **Fix.** Each window sums eight harmonics of both periods, and fits with few or many of each are tried. Under 28 windows, which such a
-fit needs, a flow that is not shown to be laminar has not converged.
+fit needs, a flow that is not shown to be laminar has not converged. One period needs 24. A strong travelling wave under a strong
+pulsation still escapes every fit.
 
-**Test.** `test_a_wake_that_only_follows_its_forcing_is_laminar` and `test_too_few_windows_cannot_show_that_a_wake_under_two_periods_is_turbulent`.
+**Test.** `test_a_wake_that_only_follows_its_forcing_is_laminar` and `test_a_wake_that_the_windows_cannot_fit_is_not_called_turbulent`.
 
 **Cost.** Sixteen more doubles in each window.

@@ -242,9 +242,16 @@ bool resonates_unsettled(const Case& settings, double time, double age) {
   return !flow.bulk_velocity && ratio > 1 / kNear && ratio < kNear && flow.viscosity * age < 1;
 }
 
+// It must undo only the pulsation, and no gust or spin-up.
 bool can_take(const WayBack& way_back, const Case& parent, double time, const Case& child) {
-  return share_pulsation(parent, child) && !way_back.changes.empty() &&
-         are_driven_alike(driven_as_at(parent, way_back.time), driven_as_at(parent, time));
+  if (!share_pulsation(parent, child) || way_back.changes.empty() ||
+      drive_changes_within(parent, way_back.time, std::max(time, way_back.time)))
+    return false;
+  InPlane bulk{};
+  for (Index j = 0; j < parent.grid.ny(); ++j)
+    for (const int n : {0, 1})
+      bulk[n] += way_back.changes.at(j)[n] * parent.grid.dy(j) / height_of(parent.grid);
+  return norm(bulk) <= std::abs(drives_of(parent).pulsation->amplitude * (time - way_back.time));
 }
 
 // `time` is that of the planes' means.
@@ -281,10 +288,11 @@ MILLRACE_JSON(Conversion, factor, to_phase_0, mean_matrix, walls_before, uniform
 
 Conversion conversion_between(const Case& parent, double time, double first_x, const Case& child,
                               double first_z, const WayBack& way_back) {
+  const bool goes_back = can_take(way_back, parent, time, child);
+  const double time_of_means = goes_back ? way_back.time : time;
   Conversion conversion =
-      child.initial.scale ? Conversion{} : between_histories(parent, time, child);
-  if (can_take(way_back, parent, time, child)) conversion.to_phase_0 = way_back.changes;
-  const double time_of_means = conversion.to_phase_0.empty() ? time : way_back.time;
+      child.initial.scale ? Conversion{} : between_histories(parent, time_of_means, child);
+  if (goes_back) conversion.to_phase_0 = way_back.changes;
   meet_place_and_walls(parent, has_wall_wave(parent) ? time : time_of_means, {first_x, first_z},
                        child, conversion);
   meet_pulsation(parent, time_of_means, child, conversion);

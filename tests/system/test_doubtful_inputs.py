@@ -82,3 +82,25 @@ def test_a_quoted_value_is_not_taken_for_the_name_of_its_row(tmp_path, row, stat
     done = millrace("compare", tmp_path / "flow", tmp_path / "table.csv",
                     "--out", tmp_path / "page.html", status=status)
     assert ("its 4 columns" in done.stderr) == (status == 2)
+
+
+@pytest.mark.parametrize("gradient, amplitude, end", [
+    ([[22.0, 0.0012], [23.0, 0.3], [24.0, 0.3], [25.0, 0.0012]], 5e-4, 26.0),
+    ([[0.0, 0.0012], [1.0, 0.02]], 2e-3, 39.0)], ids=["gust", "spin-up"])
+def test_a_faint_pulsation_takes_back_no_other_change(tmp_path, gradient, amplitude, end):
+    parent = final_field(tmp_path / "parent", initial={"kind": "laminar"}, time={"end_time": end},
+                         **OPEN | pulsed(gradient, amplitude, 20.0, viscosity=2e-3))
+    child = final_field(tmp_path / "child", initial=after("parent"), time=ONE_STEP,
+                        **OPEN | pulsed(gradient[-1][1], amplitude, 20.0, viscosity=2e-3))
+    assert bulk(child, "u") == pytest.approx(bulk(parent, "u"), abs=0.02)
+
+
+@pytest.mark.xfail(strict=True, reason="the ground stops a part of what is added to each plane")
+def test_a_tide_over_a_dyke_meets_the_phase(tmp_path):
+    tables = OPEN | pulsed(0.0, 1.0, 4.0, viscosity=0.005) | {
+        "grid": {"size": [2.0, 1.0, 1.0], "cells": [32, 16, 4]},
+        "surface": {"shape": "cubes", "height": 0.375, "spacing": [2.0, 0]}}
+    first, _ = (final_field(tmp_path / name, **tables, initial={"kind": "rest"},
+                            time={"end_time": end}) for name, end in (("whole", 4), ("parent", 6)))
+    child = final_field(tmp_path / "child", **tables, initial=after("parent"), time=ONE_STEP)
+    assert bulk(child, "u") == pytest.approx(bulk(first, "u"), abs=0.02)

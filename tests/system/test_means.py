@@ -88,12 +88,13 @@ def test_an_average_by_a_waves_phases_leaves_a_pulsation_out(tmp_path, period):
               statistics={"start_time": 80.0, "every_steps": 2,
                           "averages": [{"phases": 8, "period": 10.0, "keep": keep}
                                        for keep in ([], ["z"])]})
-    for local in map(run.read, ("averages_1.h5", "averages_2.h5")):
-        assert local["verdict"] == "Converged."
-        assert np.ptp(local["w_mean"][:, 0]) > 0.3
-        for name in "uu", "ww", "uw", "scalars_even_variance", "scalars_even_flux_x":
-            assert np.abs(local[name]).max() < 1e-5, name
-        assert np.abs(local["u_mean"].T - run.planes["u_mean"][:, None]).max() < 1e-4
+    local, by_z = run.read("averages_1.h5"), run.read("averages_2.h5")
+    assert local["verdict"] == "Converged."
+    assert np.ptp(local["w_mean"][:, 0]) > 0.3
+    for name in "uu", "ww", "uw", "scalars_even_variance", "scalars_even_flux_x":
+        assert np.abs(local[name]).max() < 1e-5 and np.isnan(by_z[name]).all(), name
+    assert np.abs(local["u_mean"] - run.planes["u_mean"]).max() < 1e-4
+    assert "stresses are withheld" in by_z["verdict"]
 
 
 def test_a_steady_wake_is_laminar_and_has_no_variance_on_the_moving_grid(tmp_path):
@@ -127,12 +128,17 @@ def test_a_wake_that_only_follows_its_forcing_is_laminar(tmp_path, pulse):
     assert run.said["verdict"].startswith("Converged to a laminar flow.")
 
 
-def test_too_few_windows_cannot_show_that_a_wake_under_two_periods_is_turbulent(tmp_path):
-    run = Run(tmp_path, **FARM | {"walls": OPEN | {"oscillation": {"amplitude": 0.3, "period": 5}}},
-              initial=LAMINAR, flow={"re_bulk": 50, "pulsation": {"amplitude": 2, "period": 17.3}},
+@pytest.mark.parametrize("walls, window", [
+    ({}, 4.7), ({"oscillation": {"amplitude": 0.3, "period": 5.0}}, 4.1),
+    pytest.param({"oscillation": {"amplitude": 2.0, "period": 11.0, "wavenumber": 2 * np.pi / 3}},
+                 2.0, marks=pytest.mark.xfail(strict=True, reason="it has too many beats to fit"))])
+def test_a_wake_that_the_windows_cannot_fit_is_not_called_turbulent(tmp_path, walls, window):
+    run = Run(tmp_path, **FARM | {"walls": OPEN | walls}, initial=LAMINAR,
+              flow={"re_bulk": 50, "pulsation": {"amplitude": 2, "period": 13.0}},
               time={"end_time": 110.0},
-              statistics={"start_time": 30.0, "every_steps": 3, "window": 4.1})
-    assert "telling turbulence from the forcing needs 28 windows" in run.said["verdict"]
+              statistics={"start_time": 30.0, "every_steps": 3, "window": window})
+    assert any(words in run.said["verdict"]
+               for words in ("telling turbulence from the forcing needs", "to a laminar flow"))
 
 
 def test_a_steady_plume_between_sealed_walls_has_no_variance(tmp_path):

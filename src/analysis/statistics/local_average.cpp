@@ -23,8 +23,9 @@ constexpr const char* kBecauseOfRamp =
     "over the whole box.";
 
 constexpr const char* kBecauseOfMixing =
-    "Its stresses are withheld, since the sums that an earlier release began would count the "
-    "pulsation in them.";
+    "Its stresses are withheld, since they would count the pulsation. An average that keeps x "
+    "gives "
+    "them.";
 
 Index height_of_place(const Box& places, Index number) {
   return places.y.begin + number / (places.z.size() * places.x.size());

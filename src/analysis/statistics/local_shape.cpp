@@ -20,6 +20,13 @@ std::string array_name(const AverageSettings& wanted, Index number) {
                       : fmt::format("average_{}_{}", number + 1, axes);
 }
 
+// Each term of a fit also takes one eddy's share of the turbulence, so tones need records that
+// gather many eddies.
+bool affords_tones(const AverageSettings& wanted) {
+  constexpr Index kMostPhases = 32;
+  return !wanted.keeps_z && wanted.phases <= kMostPhases;
+}
+
 // A level that may follow the phases is a part of their means.
 std::array<bool, kMostScalars> levels_to_sum(const Case& settings, const AverageSettings& wanted) {
   const auto varies = [](const terms::MappedForce& force) { return force.factor.varies(); };
@@ -48,7 +55,7 @@ LocalShape::LocalShape(const Case& settings, Index number, bool is_recent)
       signals(kSignalsOfFlow + std::ssize(settings.scalars)),
       products(std::ssize(kProductsOfFlow) + kProductsOfScalar * std::ssize(settings.scalars)),
       powers(wanted.phases > 1 ? kTermsOfParabola : 1),
-      tones(is_recent && mixes_phases(settings) ? kTonesOfPulsation : 1),
+      tones(is_recent && mixes_phases(settings) && affords_tones(wanted) ? kTonesOfPulsation : 1),
       has_level(is_recent ? levels_to_sum(settings, wanted) : std::array<bool, kMostScalars>{}),
       slots(wanted.keeps_x && wanted.keeps_z ? kSlotsOfVolume : kSlots) {}
 

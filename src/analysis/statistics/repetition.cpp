@@ -99,7 +99,8 @@ double unrepeated_share(const Case& settings, std::span<const Window> windows,
 }  // namespace
 
 Index windows_to_tell_repetition(const Case& settings) {
-  return forcing_periods(settings)[1] != 0 ? Orders{2, kHarmonics}.windows() : 0;
+  const auto [first, second] = forcing_periods(settings);
+  return first == 0 ? 0 : Orders{kHarmonics, second == 0 ? 0 : 2}.windows();
 }
 
 bool repeats_with_cycle(const Case& settings, std::span<const Window> windows,

@@ -5,7 +5,7 @@
 
 namespace millrace::inline analysis {
 
-// With fewer, a laminar flow that follows two periods could pass for a turbulent one.
+// With fewer, a laminar flow that follows its forcing could pass for a turbulent one.
 Index windows_to_tell_repetition(const Case& settings);
 
 // Whether a positive number with those means in the windows has come to do so. Each is over
