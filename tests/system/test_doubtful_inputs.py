@@ -90,7 +90,7 @@ def test_a_quoted_value_is_not_taken_for_the_name_of_its_row(tmp_path, row, stat
 def test_a_faint_pulsation_takes_back_no_other_change(tmp_path, gradient, amplitude, end):
     parent = final_field(tmp_path / "parent", initial={"kind": "laminar"}, time={"end_time": end},
                          **OPEN | pulsed(gradient, amplitude, 20.0, viscosity=2e-3))
-    child = final_field(tmp_path / "child", initial=after("parent"), time=ONE_STEP,
+    child = final_field(tmp_path / "child", initial=after("parent") | {"scale": 1}, time=ONE_STEP,
                         **OPEN | pulsed(gradient[-1][1], amplitude, 20.0, viscosity=2e-3))
     assert bulk(child, "u") == pytest.approx(bulk(parent, "u"), abs=0.02)
 
