@@ -265,7 +265,8 @@ def test_a_branch_has_the_bulk_velocity_of_phase_0(case, tmp_path, tables, perio
 
 @pytest.mark.parametrize("tables", [
     CANOPY | pulsed(0.01, 0.3, 2.0, viscosity=1e-3),
-    pulsed(0.0, 0.3, 2.0, viscosity=1e-3, rotation=[0.0, np.pi / 2, 0.0]),
+    pulsed(0.0, 0.3, 2.0, viscosity=1e-3, rotation=[0.0, np.pi / 2, 0.0])
+    | {"initial": {"kind": "rest"}},
     LAMINAR | oscillating(period=0.4) | pulsed(0.15, 0.3, 2.0, viscosity=0.05)],
     ids=["canopy", "inertial", "walls"])
 def test_a_branch_has_the_mean_profile_that_its_parent_had_at_phase_0(
