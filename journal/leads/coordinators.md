@@ -15,7 +15,7 @@
 | In a lone `cluster replace`, the `pause` of step 3 fails | The manual's order was wrong: the workers could no longer reach the coordinator. It now pauses first |
 | After a restore, `export` waits for a snapshot that was archived since the backup | [Fixed](../bugs/export-waits-for-what-was-archived-since-a-backup.md) |
 | A coordinator whose disk hangs is never named | `nodes` says so once a write has taken 10 s, [for a lone one too](../bugs/lone-coordinators-hanging-disk-is-not-named.md). `test_a_disk_that_hangs_is_named` |
-| A leader that is cut off from fewer than half the workers is never replaced | Left so, as the manual says. Nothing shows that another would hear more of them, and those workers' jobs move to the rest |
+| A leader that is cut off from fewer than half the workers is never replaced | [Fixed](../bugs/leader-that-misses-a-few-workers-stays.md) |
 | Rows and manifests can fill the coordinators' disks | `nodes` names a full one, which loses nothing. Jobs [save and wait](../room-for-records.md) before most are full |
 | No etcd newer than 3.4.23 has been run | Still so: neither Debian 12 nor conda-forge had one, and its Go modules were not at hand. The manual says it |
 | After `accept-loss`, a reused id meets the workers' list of deleted datasets | Gone with [the reuse of ids](../bugs/forgotten-job-id-is-used-again.md) |
@@ -31,20 +31,13 @@
 | A worker whose note is missing or damaged, on the disk that the records name, counts as a witness | Reproduced, and [fixed](../bugs/worker-without-its-note-vouches.md) |
 | If a lone coordinator's only live worker returns empty, it waits for one that it has as dead | [Fixed](../bugs/emptied-worker-is-awaited-for-ever.md) |
 | A doubted disk waits for an undoubted one that keeps running | [Fixed](../bugs/coordinator-that-missed-the-verdict-makes-no-quorum.md) where it only missed the verdict. Otherwise the running one must be started again, as the message says |
-| `sole-survivor`, made on a running survivor within 3 s of losing both others, left no quorum for 90 s | Seen once, and not settled. `supervise` probably takes the file while the old quorum still seems ready |
-| Three coordinators that all move at once, with their folders, get no quorum and no useful message | Seen once, and not changed. The manual moves one at a time, but a restore onto new machines needs this |
+| `sole-survivor`, made on a running survivor within 3 s of losing both others, left no quorum for 90 s | [Fixed](../bugs/sole-survivor-made-at-once-is-deleted-unused.md) |
+| Three coordinators that all move at once, with their folders, get no quorum and no useful message | [Fixed](../bugs/three-coordinators-moved-at-once-get-no-quorum.md) |
 | Just after `accept-loss`, `protection` counted workers that were long gone, and `export` exited 1 | Seen again, with workers that had restarted on other ports. [`export` now waits](../bugs/export-fails-just-after-accept-loss.md) for them. `protection` still counts a worker until it is overdue, as under any new leader |
 | `deleters` outlasts a repair, and could add up across restores | Reproduced, and [fixed](../bugs/deleters-add-up-across-restores.md) |
-| A replaced coordinator and its successor may both stay out if one peer still resolves the name to the old machine | By reading only |
+| A replaced coordinator and its successor may both stay out if one peer still resolves the name to the old machine | By reading, no bug. The two peers keep their quorum, and nothing tells which of the namesakes is meant. Both say so. Once the old one is stopped, only the peer that reaches the successor has a say, and it joins |
+| A leader that shares a tenth of a core with its etcd is replaced | No bug, and not run again. It could not commit for 7 s, which no other coordinator can tell from a hung disk, and no worker is lost |
+| Two backups with the third down never reach `accept-loss` | As the manual says: the third may have the newer records, so the cluster waits for it |
+| `sole-survivor` gets no quorum while a lost coordinator that comes earlier in the list stays off | The manual has all started. The voters are fixed beforehand, since too many empty ones could elect one of themselves |
+| A backup that is copied over a data folder keeps `dropped-keys`, so the backup's key is refused | By reading. The manual puts the copy in the folder's place, and the refusal names the key |
 | A word that a worker has deleted an archived dataset lapses after 3 s without a call. Over 1,200 workers call less often, so the words of all holders may never stand together | [Fixed](../bugs/word-of-a-deletion-lapses-between-heartbeats.md) |
-
-## Designs that are not built yet
-
-- **All coordinators moved at once.** No member can call another, so none can store its new address. Each could put the term and
-  index of its log's last entry in its greeting. If all answer and none is at its stored address, the greatest has every commit. It
-  goes on as a sole survivor whose others have moved, and they give way. Ages cannot choose it, for they say nothing of the last
-  commit. `test_three_that_have_moved_at_once_make_a_quorum` is expected to fail.
-- **A copy that answers for its original.** A user's folder must follow a move or a restore, which look like a copy. So a copy of a
-  local cluster would need new keys whenever the original's folder still exists.
-- **A leader cut off from under half the workers.** A follower would have to learn that it reaches more workers than the leader
-  does, so the workers that are content would have to call it too.

@@ -119,13 +119,18 @@ def check_notices(folder):
     assert "Unable to create step" not in (folder / "log").read_text().rpartition("Made the")[2]
     run("scontrol", "update", "NodeName=n5", "State=RESUME")
     fourth = run_a_while(3, third)
+    run("scancel", "--full", "--signal=TERM", job)
+    wait_until(lambda: fact(job, "JobState") == "PENDING", 200)
+    assert not (out / "saves-on-nodes").exists()
+    fifth = run_a_while(4, fourth)
     before = sorted(out.glob("pack/*.data"))
     run("scancel", job)
     wait_until(lambda: fact(job, "JobState") not in ("RUNNING", "COMPLETING"))
     assert fact(job, "JobState") == "CANCELLED"
     after = sorted(out.glob("pack/*.data"))
     assert len(after) == 4 and after != before
-    print(f"Notices at steps {first}, {second}, {third} and {fourth} each gave a pack")
+    assert not list(folder.glob(f"scratch-*/millrace-{job}"))
+    print(f"Notices at steps {first}, {second}, {third}, {fourth} and {fifth} each gave a pack")
 
 
 def check_chain(folder, steps):

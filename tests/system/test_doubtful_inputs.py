@@ -104,3 +104,17 @@ def test_a_tide_over_a_dyke_meets_the_phase(tmp_path):
                             time={"end_time": end}) for name, end in (("whole", 4), ("parent", 6)))
     child = final_field(tmp_path / "child", **tables, initial=after("parent"), time=ONE_STEP)
     assert bulk(child, "u") == pytest.approx(bulk(first, "u"), abs=0.02)
+
+
+def test_all_rows_of_a_block_have_names_or_none(tmp_path):
+    final_field(tmp_path / "flow", grid={"size": [4.0, 2.0, 2.0], "cells": [8, 16, 8]},
+                flow={"re_bulk": 1000}, time={"end_time": 3.0},
+                statistics={"start_time": 0.0, "every_steps": 1})
+    table, page = tmp_path / "table.csv", tmp_path / "page.html"
+    for rows in (['"1"|5|3|4.81|1', '"2"|15||10.9|1', '"3"|30|5|13.4|'],
+                 ['"5"|3|4.81|1', '"15"|7|10.9||1', '"30"|5|13.4|1|']):
+        table.write_text("\n".join(['"y_plus"|"uu"|"u_mean"|"vv"', *rows]).replace("|", "\t"))
+        millrace("compare", tmp_path / "flow", table, "--out", page)
+        assert '"x":[5.0,15.0,30.0],"y":[4.81,10.9,13.4]' in page.read_text()
+    table.write_text('"y_plus" "u_mean" "uu"\n"1" 5 4.81 3\n"2" 15 10.9 \n')
+    assert "line 3" in millrace("compare", tmp_path / "flow", table, "--out", page, status=2).stderr

@@ -1,13 +1,18 @@
 """Restores and losses after which the coordinators must find a quorum, at any pace of starting."""
 
+import contextlib
 import json
+import os
 import random
 import shutil
+import signal
+from pathlib import Path
 
 import pytest
 
 from api import Api
-from cluster import holds_for, wait_until
+from archives import drop_from_disk_record
+from cluster import children_of, holds_for, wait_until
 from nodes import Nodes
 
 
@@ -15,16 +20,27 @@ def record(nodes, name):
     return json.loads((nodes.data(name) / "disk.json").read_text())
 
 
-def wait_until_all_pass(nodes, key, margin, beyond=None):
+def wait_until_all_pass(nodes, key, margin, beyond=None, without=()):
     beyond = beyond or max(record(nodes, name)[key] for name in nodes.coordinators)
     wait_until(lambda: all(record(nodes, name)[key] > beyond + margin
-                           for name in nodes.coordinators))
+                           for name in nodes.coordinators if name not in without))
 
 
-@pytest.mark.parametrize("count, newer, backups_ran, seed", [
-    (3, 1, False, 0), (3, 1, True, 1), (3, 2, True, 4), (5, 1, True, 3)])
+def etcds_of(nodes):
+    found = set()
+    for group in nodes.groups(*nodes.coordinators):
+        for pid in children_of(group):
+            with contextlib.suppress(OSError):
+                if "--data-dir" in Path(f"/proc/{pid}/cmdline").read_text():
+                    found.add(pid)
+    return found
+
+
+@pytest.mark.parametrize("count, newer, backups_ran, seed, is_of_0_4", [
+    (3, 1, False, 0, False), (3, 1, True, 1, False), (3, 2, True, 4, False), (5, 1, True, 3, False),
+    (3, 1, True, 2, True), (3, 1, "without waiting", 5, False)])
 def test_newer_folders_prevail_over_backups_that_no_worker_has_seen(
-    start_cluster, case, tmp_path, count, newer, backups_ran, seed
+    start_cluster, case, tmp_path, count, newer, backups_ran, seed, is_of_0_4
 ):
     cluster = start_cluster(workers=1, coordinators=count)
     with Nodes(cluster) as nodes:
@@ -45,9 +61,16 @@ def test_newer_folders_prevail_over_backups_that_no_worker_has_seen(
         shutil.rmtree(tmp_path / "backup")
         if backups_ran:
             nodes.start(*names)
+            if backups_ran == "without waiting":
+                nodes.wait_for_refusal("--keep-saves")
+                cluster.command("cluster", "accept-loss", "--keep-saves")
+                wait_until_all_pass(nodes, "vouched_age", 4, beyond=newest)
             wait_until_all_pass(nodes, "age", 2, beyond=newest)
             nodes.kill(*names)
         for name in names[:newer]:
+            if is_of_0_4:
+                drop_from_disk_record(
+                    tmp_path / name / "disk.json", "witnessed_vouched", "upgraded_age", "heir")
             nodes.put_back(name, tmp_path / name)
         for started, name in enumerate(random.Random(seed).sample(names, count), 1):
             nodes.start(name)
@@ -55,6 +78,135 @@ def test_newer_folders_prevail_over_backups_that_no_worker_has_seen(
         nodes.start(*nodes.workers)
         nodes.wait_for_all()
         assert cluster.watch(job) == rows
+
+
+def test_a_newer_folder_prevails_though_it_has_started_beside_an_empty_one(start_cluster, tmp_path):
+    with Nodes(start_cluster(workers=1, coordinators=3)) as nodes:
+        newer, restored, empty = nodes.coordinators
+        wait_until_all_pass(nodes, "vouched_age", 0)
+        nodes.kill(restored)
+        shutil.copytree(nodes.data(restored), tmp_path / "backup")
+        nodes.start(restored)
+        wait_until_all_pass(nodes, "vouched_age", 3)
+        nodes.kill(*nodes.coordinators)
+        nodes.put_back(restored, tmp_path / "backup")
+        shutil.rmtree(nodes.data(empty))
+        nodes.start(newer, empty)
+        wait_until(lambda: etcds_of(nodes))
+        nodes.start(restored)
+        nodes.wait_for_all()
+
+
+def test_a_backup_that_was_off_as_the_loss_was_accepted_makes_a_quorum(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        first, second, absent = names = nodes.coordinators
+        wait_until_all_pass(nodes, "vouched_age", 0)
+        nodes.kill(*names)
+        for name in names:
+            shutil.copytree(nodes.data(name), tmp_path / name)
+        nodes.start(*names)
+        wait_until_all_pass(nodes, "vouched_age", 1)
+        cluster.command("user", "add", "ada")
+        cluster.command("user", "remove", "ada")  # which waits for the worker to hear of it
+        nodes.kill(*names)
+        for name in names:
+            nodes.put_back(name, tmp_path / name)
+        nodes.start(*names)
+        wait_until(lambda: all(len(record(nodes, name)["shared_doubts"]) == 2 for name in names))
+        nodes.kill(absent)
+        refusal = cluster.command("cluster", "accept-loss", "--keep-saves", status=2).stderr
+        assert "nothing was done" in refusal
+        cluster.command("cluster", "accept-loss", "--delete-saves")
+        wait_until(lambda: not record(nodes, second)["doubted"])
+        nodes.kill(first)
+        wait_until(lambda: "no quorum" in str(nodes.answers()))
+        nodes.start(absent)
+        wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
+        wait_until(lambda: Api.leader(cluster).post("/v1/accept-loss/keep-saves", {})[0] == 200)
+
+
+def test_a_doubted_disk_does_not_overwrite_backups_from_its_doubt_that_have_gone_on(
+    start_cluster, case, tmp_path
+):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        *pair, third = names = nodes.coordinators
+
+        def wait_for_the_doubt():
+            nodes.wait_for_refusal("older than those seen")
+            wait_until(lambda: sum(body["ready"] for _, body in nodes.answers("/v1/health")) == 3)
+
+        wait_until_all_pass(nodes, "vouched_age", 0)
+        nodes.kill(third)
+        cluster.watch(cluster.submit(case()))
+        nodes.kill(*pair)
+        for name in pair:
+            shutil.rmtree(nodes.data(name))
+        nodes.start_from_sole_survivor(third)
+        wait_for_the_doubt()
+        wait_until(lambda: all(record(nodes, name)["shared_doubts"] for name in names))
+        nodes.freeze(*names)
+        for name in pair:
+            shutil.copytree(nodes.data(name), tmp_path / name)
+        nodes.signal(signal.SIGCONT, *names)
+        for _ in range(3):  # so that the third's log has had more elections than the backups' will
+            before = etcds_of(nodes)
+            for pid in before:
+                os.kill(pid, signal.SIGKILL)
+            wait_until(lambda: len(etcds_of(nodes) - before) == 3)
+            wait_for_the_doubt()
+        nodes.kill(*names)
+
+        for name in pair:
+            nodes.put_back(name, tmp_path / name)
+        nodes.start(*pair)
+        nodes.wait_for_refusal("older than those seen")
+        cluster.command("cluster", "accept-loss", "--delete-saves")
+        job = cluster.submit(case())
+        rows = cluster.watch(job)
+        wait_until(lambda: not any(record(nodes, name)["doubted"] for name in pair))
+        nodes.kill(pair[0])
+        wait_until(lambda: "no quorum" in str(nodes.answers()))
+        nodes.start(third)
+        wait_until(lambda: f"newer records of {pair[1]}" in str(nodes.answers()), timeout=20)
+        nodes.kill(third)
+        nodes.start(pair[0])
+        assert cluster.watch(job) == rows
+        nodes.start(third)
+        nodes.wait_for_all()
+        assert cluster.watch(job) == rows
+
+
+@pytest.mark.parametrize("are_moved", [False, True])
+def test_one_that_was_off_as_the_whole_cluster_was_restored_joins_afresh(
+    start_cluster, case, tmp_path, are_moved
+):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        *pair, third = nodes.coordinators
+        restored = [*pair, *nodes.workers]
+        wait_until_all_pass(nodes, "vouched_age", 0)
+        nodes.kill(*restored, third)
+        for name in restored:
+            shutil.copytree(nodes.data(name), tmp_path / name)
+        nodes.start(*restored, third)
+        wait_until_all_pass(nodes, "vouched_age", 6)
+        nodes.kill(*restored, third)
+        for name in restored:
+            nodes.put_back(name, tmp_path / name)
+        nodes.start(*restored)
+        job = cluster.submit(case())
+        rows = cluster.watch(job)
+        wait_until(lambda: all(record(nodes, name)["stamp"] > 0 for name in pair))
+        if are_moved:
+            nodes.kill(*pair)
+            for name in pair:
+                nodes.put_back(name, nodes.data(name).rename(tmp_path / f"moved-{name}"))
+        nodes.start(third, *pair * are_moved)
+        nodes.wait_for_all()
+        assert cluster.watch(job) == rows
+        assert (nodes.data(third) / "set-aside").exists()
 
 
 def test_a_sole_survivor_may_be_named_just_as_the_others_fall_silent(start_cluster, case):

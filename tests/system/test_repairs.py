@@ -35,6 +35,19 @@ def test_copies_on_dead_disks_are_replaced(start_cluster, case, tmp_path):
         assert results(cluster, job, tmp_path / "after") == before
 
 
+def test_the_copies_that_a_drain_has_replaced_are_deleted(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=6)
+    job = finished_job(cluster, case())
+    owner, *rest = holders(cluster, job)
+    cluster.command("drain", owner["name"])
+    wait_until(lambda: not copies(owner, job) and all(len(copies(n, job)) == 1 for n in rest), 120)
+    await_protection(cluster, job, 3)
+    assert not any(node["damaged"] for node in cluster.nodes(role="worker"))
+    before = results(cluster, job, tmp_path / "before")
+    destroy(cluster, holders(cluster, job)[:3])
+    assert results(cluster, job, tmp_path / "after") == before
+
+
 def test_a_read_only_disk_keeps_its_copy_and_holds_up_no_other(start_cluster, case):
     cluster = start_cluster(workers=12)
     job = finished_job(cluster, case())
@@ -79,6 +92,7 @@ def test_a_worker_that_listens_on_every_address_names_its_own(start_cluster, tmp
 
 
 @pytest.mark.timeout(2400)
+@pytest.mark.long
 def test_a_job_outlives_a_shutdown_a_dead_disk_a_hung_disk_and_a_drain(
     start_cluster, case, tmp_path
 ):

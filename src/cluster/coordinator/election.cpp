@@ -13,6 +13,8 @@ constexpr double kAbandonedSeconds = 1;
 constexpr double kStuckSeconds = 6;
 // For which the leader must seem cut off from the workers.
 constexpr double kStrandedSeconds = 6;
+// From only a few of them. The rest compute meanwhile, so there is less hurry.
+constexpr double kPartlyStrandedSeconds = 15;
 constexpr double kRescueGapSeconds = 60;
 
 // To follow a reason why there is no quorum. Empty if all the others answer.
@@ -25,6 +27,11 @@ std::string whom_to_start(const Site& site, const Peers& peers) {
     return fmt::format("; {} cannot reach {}", site.own.name, fmt::join(silent, ", "));
   return fmt::format("; start or reconnect {} of {}, which {} cannot reach",
                      site.majority() - answering, fmt::join(silent, ", "), site.own.name);
+}
+
+// One that has gone on alone is a quorum to etcd, but would store each change on a single disk.
+bool has_enough_members(const Site& site, EtcdClient& etcd) {
+  return std::ranges::count(etcd.members(), false, &EtcdMemberInfo::learner) >= site.majority();
 }
 
 }  // namespace
@@ -54,7 +61,7 @@ bool Election::should_claim(const std::optional<Head>& head, double now) {
     return false;
   // Until the others have read their heads, it cannot tell whether its own lags.
   if (older > 0 || peers_.count(&Greeting::has_quorum) + 1 < site_.majority())
-    return still >= 2 * kStuckSeconds * slowness_;
+    return still >= 2 * kStuckSeconds * slowness_ && has_enough_members(site_, etcd_);
   const bool is_second_best = peers_.faster_peer() || peers_.own().is_damaged();
   const double abandoned = (is_second_best ? 3 : 1) * kAbandonedSeconds * slowness_;
   if (head->leader == site_.own.name) {
@@ -75,7 +82,12 @@ bool Election::should_rescue(const Greeting& leader, double now) {
   // While thousands start, a new leader may lag behind the others without being cut off.
   const bool hears_ever_more = leader.listening && leader.workers > most_listened_to_;
   most_listened_to_ = leader.listening ? std::max(most_listened_to_, leader.workers) : 0;
-  if (hears_ever_more || !own.hears_workers_that_miss(leader))
+  if (!own.reaches_more_workers_than(leader) || leader.linked_workers > leaders_links_)
+    outreached_since_ = now;
+  leaders_links_ = leader.linked_workers.value_or(0);
+  const bool misses_some =
+      now - outreached_since_ >= (kPartlyStrandedSeconds - kStrandedSeconds) * slowness_;
+  if (hears_ever_more || !(misses_some || own.hears_workers_that_miss(leader)))
     rescue_at_ = std::max(rescue_at_, now + kStrandedSeconds * slowness_);
   if (now < rescue_at_) return false;
   spdlog::warn("{} workers cannot hear the leader, and can reach this coordinator", own.workers);

@@ -3,6 +3,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/data/joins.hpp"
+#include "cluster/leader/data/leftovers.hpp"
 #include "cluster/leader/data/removal.hpp"
 #include "cluster/leader/data/repair.hpp"
 #include "cluster/leader/data/room.hpp"
@@ -165,6 +166,7 @@ struct Leader::State {
       if (job.is_rebuild() && !job.deleted) tend_rejoining(cluster, job);
     tend_joins(cluster);
     tend_errands(cluster);
+    tend_leftovers(cluster);
     for (auto& [id, job] : cluster.jobs)
       if (job.events_due <= cluster.now) cluster.touch(id);
     tend_uploads(cluster);
@@ -195,6 +197,7 @@ struct Leader::State {
         return {400, {{"error", "this request has been tried before; make it anew"}}};
       return {200, {{"accepted", has_mark(taken.done, mark)}}};
     }
+    if (timeline.is_behind()) doubt_every_disk(cluster);
     const bool accepted = timeline.accept_loss();
     add_mark(accepted ? taken.done : taken.refused, mark);
     if (mark) cluster.touch(Singleton::ledger);
@@ -407,6 +410,7 @@ std::optional<std::string> Leader::complaint() const {
 }
 
 bool Leader::is_refuted() const { return state_->timeline.is_refuted(); }
+bool Leader::is_gathering_marks() const { return state_->timeline.is_gathering_marks(); }
 
 std::optional<Json> Leader::status(const JobId& id, Detail detail) const {
   const Job* const job = find_shown(state_->cluster, id);
@@ -478,6 +482,10 @@ Directory Leader::unheard() const {
   for (const auto& [name, worker] : state_->cluster.workers)
     if (!worker.heard && !worker.record.down) directory[name] = worker.info().storage;
   return directory;
+}
+
+std::string Leader::way_to_do_without(const DatasetId& id) const {
+  return leader::way_to_do_without(state_->cluster, id);
 }
 
 bool Leader::may_be_made_again(const DatasetId& id) const {

@@ -68,6 +68,8 @@ class Leader {
   std::optional<std::string> complaint() const;
   // Whether it complains for the first of those reasons.
   bool is_refuted() const;
+  // It was refuted just now, so not every running worker can have said what it has seen.
+  bool is_gathering_marks() const;
 
   // Views of durable state, as the HTTP API gives them.
   std::optional<Json> status(const JobId& job, Detail detail = Detail::whole) const;
@@ -91,6 +93,7 @@ class Leader {
   Directory unheard() const;
   // Whether a client that finds too few copies of it does well to wait.
   bool may_be_made_again(const DatasetId& id) const;
+  std::string way_to_do_without(const DatasetId& id) const;
   std::optional<DatasetAccess> dataset(const DatasetId& id) const;
 
  private:

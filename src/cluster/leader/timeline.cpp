@@ -12,12 +12,16 @@ namespace {
 // Workers that have no leader call every coordinator twice a second. In a large cluster they call
 // every two seconds, which is still most of them in this time.
 constexpr double kListeningSeconds = 1.25;
+constexpr double kGatheringSeconds = 3;  // in which all that are running call
 constexpr std::size_t kMostTermsRemembered = 1000;
 constexpr Index kJobsInAnEra = 100'000;
 constexpr Index kBlocksToChooseFrom = 9973;  // a prime, so that no round interval repeats a choice
 
 const std::string kMarkKey = "mark";
 const std::string kPastKey = "past";
+
+// Marks of 0.4.0 have no date, but this too rises with each commit.
+Index date_of(const Mark& mark) { return mark.date != 0 ? mark.date : mark.author + mark.commit; }
 
 }  // namespace
 
@@ -67,6 +71,13 @@ bool Timeline::has_passed(const Mark& mark) const {
          mark.commit < past_.front().commit;
 }
 
+// The lost records may have gone on elsewhere, as when a restore was only a drill. So an order
+// covers only the marks that had been heard, unless 0.4.0 took it and did not note them.
+bool Timeline::is_given_up(const Mark& mark) const {
+  return mark.era < cluster_.era && (has_passed(mark) || date_of(mark) <= given_up_to_ ||
+                                     (given_up_to_ == 0 && mark.date == 0));
+}
+
 Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
   if (is_listening()) heard_.insert(heartbeat.info.name);
   roll_call_.hear(heartbeat);
@@ -78,8 +89,7 @@ Timeline::Standing Timeline::hear(const Heartbeat& heartbeat) {
 Timeline::Standing Timeline::take_testimony(const Heartbeat& heartbeat) {
   if (!heartbeat.testimony) return Standing::current;
   const Mark& mark = heartbeat.testimony->mark;
-  // The records that were given up may have gone on elsewhere, as when a restore was only a drill.
-  if (mark.era < cluster_.era && mark.date <= given_up_to_) {
+  if (is_given_up(mark)) {
     expect_back(cluster_, heartbeat.info);
     return Standing::abandoned;
   }
@@ -88,12 +98,13 @@ Timeline::Standing Timeline::take_testimony(const Heartbeat& heartbeat) {
     return Standing::current;
   }
 
+  if (ahead_.empty()) refuted_at_ = cluster_.steady_date();
   if (ahead_.insert(heartbeat.info.name).second && ahead_.size() == 1 && !is_damaged_)
     cluster_.notes.push_back(complaint());
   expect_back(cluster_, heartbeat.info);
   latest_era_ = std::max(latest_era_, mark.era);
   latest_job_ = std::max(latest_job_, mark.next_job);
-  latest_date_ = std::max(latest_date_, mark.date);
+  latest_date_ = std::max(latest_date_, date_of(mark));
   const auto note = [&](const auto& id) {
     latest_attempts_[id.job] = std::max(latest_attempts_[id.job], id.attempt);
   };
@@ -107,6 +118,10 @@ Timeline::Standing Timeline::take_testimony(const Heartbeat& heartbeat) {
 bool Timeline::is_listening() const {
   return lacks_witnesses() ||
          (!is_behind() && cluster_.now < kListeningSeconds && 2 * std::ssize(heard_) < expected_);
+}
+
+bool Timeline::is_gathering_marks() const {
+  return is_refuted() && cluster_.steady_date() - refuted_at_ < kGatheringSeconds;
 }
 
 std::string Timeline::complaint() const {
@@ -159,7 +174,7 @@ bool Timeline::accept_loss() {
   if (!is_behind()) return was_waiting;
   cluster_.notes.emplace_back("the administrator has accepted the loss of the newer records");
   cluster_.era = ++latest_era_;
-  given_up_to_ = std::max({given_up_to_, latest_date_, written_.date});
+  given_up_to_ = std::max({given_up_to_, latest_date_, Index{1}});
   ahead_.clear();
   if (std::exchange(is_damaged_, false)) cluster_.touch(Singleton::roster);
   for (auto& [id, job] : cluster_.jobs) {

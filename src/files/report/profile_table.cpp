@@ -106,17 +106,28 @@ struct Heading {
   std::string_view separators;
   // Once the heading is chosen, one for each name. Those that are not drawn have no name.
   std::vector<ColumnName> columns;
+  std::optional<bool> has_row_names;  // once it is chosen; the first row decides for all
+
+  std::optional<Fields> split(std::string_view row) const {
+    if (has_row_names) return *has_row_names ? values_after_name(row) : plain_values(row);
+    if (std::optional<Fields> values = plain_values(row)) return values;
+    // In a first row that ends with a separator, the name may be a value.
+    const std::optional<Fields> values = values_after_name(row);
+    return values && values->back().empty() ? std::nullopt : values;
+  }
 
   // A row may be separated in another way than its heading, which is often a comment.
-  std::optional<Fields> split(std::string_view row) const {
+  std::optional<Fields> plain_values(std::string_view row) const {
     if (Fields fields = fields_of(row, separators); fields.size() == names.size()) return fields;
     for (const std::string_view other : kSeparators)
       if (Fields fields = fields_of(row, other); fields.size() == names.size()) return fields;
-    // R puts each row's name first, in quotes, and gives that column no heading. It quotes no
-    // number, and ends no row with a separator.
+    return std::nullopt;
+  }
+
+  // R puts each row's name first, in quotes, and gives that column no heading. It quotes no number.
+  std::optional<Fields> values_after_name(std::string_view row) const {
     const Fields fields = fields_of(row, separators);
-    if (!row.starts_with('"') || fields.size() != names.size() + 1 || fields.back().empty())
-      return std::nullopt;
+    if (!row.starts_with('"') || fields.size() != names.size() + 1) return std::nullopt;
     Fields values(fields.begin() + 1, fields.end());
     const auto is_quoted_number = [&](std::string_view value) {
       return !value.empty() && row[value.data() - row.data() - 1] == '"' &&
@@ -132,13 +143,22 @@ bool is_y_plus(std::string_view word) {
          column_headed(word, "").value_or(ColumnName{}).name == "y_plus";
 }
 
-// Each way of splitting `line` by which it names y_plus.
-void add_headings(std::string_view line, std::vector<Heading>& headings) {
-  if (line.size() > kLongestHeading) return;
+// Adds each way of splitting `line` by which it names y_plus, and returns whether there is one. It
+// replaces any earlier heading that would fit just the same rows.
+bool add_headings(std::string_view line, std::vector<Heading>& headings) {
+  if (line.size() > kLongestHeading) return false;
   if (is_comment(line)) line = trimmed(line, "#% \t");
-  for (auto separators = kSeparators.rbegin(); separators != kSeparators.rend(); ++separators)
-    if (Fields names = fields_of(line, *separators); std::ranges::any_of(names, is_y_plus))
-      headings.push_back({std::move(names), *separators});
+  bool has_added = false;
+  for (auto separators = kSeparators.rbegin(); separators != kSeparators.rend(); ++separators) {
+    Fields names = fields_of(line, *separators);
+    if (std::ranges::none_of(names, is_y_plus)) continue;
+    std::erase_if(headings, [&](const Heading& each) {
+      return each.names.size() == names.size() && each.separators == *separators;
+    });
+    headings.push_back({std::move(names), *separators});
+    has_added = true;
+  }
+  return has_added;
 }
 
 [[noreturn]] void refuse_unnamed(std::string_view row, const Path& path) {
@@ -154,6 +174,7 @@ Heading heading_for(std::string_view row, const std::vector<Heading>& headings, 
                                   [&](const Heading& each) { return each.split(row).has_value(); });
   if (found == headings.rend()) refuse_unnamed(row, path);
   Heading heading = *found;
+  heading.has_row_names = !heading.plain_values(row);
   std::vector<ColumnName>& columns = heading.columns;
   for (const std::string_view name : heading.names)
     columns.push_back(column_headed(name, path.filename().string()).value_or(ColumnName{}));
@@ -289,11 +310,10 @@ WallProfiles read_wall_profiles(const Path& path) {
     if (trimmed(line, ",; \t\"").empty()) continue;
     if (headings.size() > kMostHeadings)
       headings.erase(headings.begin(), headings.end() - kMostHeadings / 2);
-    const std::size_t known = headings.size();
-    if (!heading || line.find_first_of("yY") != std::string_view::npos)
-      add_headings(line, headings);
+    const bool may_be_heading = (!heading || line.find_first_of("yY") != std::string_view::npos) &&
+                                add_headings(line, headings);
     if (heading && is_comment(line)) comments.push_back(line);
-    if (headings.size() > known || is_comment(line) || (!heading && !has_number(line))) continue;
+    if (may_be_heading || is_comment(line) || (!heading && !has_number(line))) continue;
     if (!heading && headings.empty()) {
       unnamed = line;
       const Fields words = fields_of(line, ",; \t");

@@ -255,5 +255,43 @@ TEST_F(Timeline, ALossThatWasAcceptedInADrillGivesUpNothingThatTheDrillDidNotSee
   EXPECT_EQ(disks(), before);
 }
 
+// The loss is accepted before w0000 has called, which alone has seen the last commits.
+struct LateWitness : Timeline {
+  LateWitness() {
+    const Mark earlier = world.machine(0).mark;
+    world.run_for(30);
+    cut_power();
+    world.store = backup;
+    world.seen.clear();
+    for (const Index number : {1, 2, 3}) world.machine(number).mark = earlier;
+  }
+  void expect_it_to_be_heeded() {
+    for (const Index number : {1, 2}) world.machines.start(world.machine(number));
+    world.run_for(30);
+    ASSERT_EQ(world.ask("accept-loss", "", {{"delete_saves", true}}).body["accepted"], true);
+    world.machines.start(world.machine(3));
+    world.run_for(30);
+    EXPECT_FALSE(world.leader().complaint());
+    const auto disk = world.machine(0).disk;
+    world.machines.start(world.machine(0));
+    world.run_for(30);
+    EXPECT_THAT(world.leader().complaint().value_or(""), HasSubstr("seen by w0000"));
+    EXPECT_EQ(world.machine(0).disk, disk);
+  }
+};
+
+TEST_F(LateWitness, IsHeededThoughTheOldRecordsHaveBeenLedSince) {
+  world.records = Records::copied;
+  world.run_for(30);
+  ASSERT_EQ(world.ask("accept-loss", "", {{"delete_saves", false}}).body["accepted"], true);
+  world.run_for(5);
+  expect_it_to_be_heeded();
+}
+
+TEST_F(LateWitness, IsHeededThoughTheMarksHaveNoDates) {
+  for (auto& [name, machine] : world.machines.all) machine.mark.date = 0;
+  expect_it_to_be_heeded();
+}
+
 }  // namespace
 }  // namespace millrace::model

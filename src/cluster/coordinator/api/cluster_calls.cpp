@@ -111,15 +111,24 @@ HttpResponse accept_loss(const Call& call) {
   if (!call.administrator) throw HttpError(403, "only the administrator may accept a loss");
   Json body = json_body(call.request);
   body["was_warned"] = call.leadership.has_warned();
+  if (call.request.path.ends_with("/keep-saves")) body["delete_saves"] = false;
   if (body.contains("delete_saves") && !body["delete_saves"].is_boolean())
     throw HttpError(400, "delete_saves must be true or false");
+  while (call.leadership.view(std::mem_fn(&Leader::is_gathering_marks)) &&
+         !call.leadership.is_over())
+    std::this_thread::sleep_for(Seconds(0.05));
   return response_for(call.ask("accept-loss", "", body));
+}
+
+HttpResponse wind_down(const Call& call) {
+  return response_for(call.ask("wind-down", "", Json::object()));
 }
 
 HttpResponse rekey(const Call& call) {
   if (!call.administrator) throw HttpError(403, "only the administrator may replace node.key");
   if (const Json body = json_body(call.request); body.contains("generation"))
-    call.rekeyer.ask(body["generation"], body.value("without", std::set<NodeName>()));
+    call.rekeyer.ask(body["generation"], body.value("without", std::set<NodeName>()),
+                     body.value("admit", false));
   return json_response(call.rekeyer.progress());
 }
 

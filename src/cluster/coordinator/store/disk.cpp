@@ -10,6 +10,7 @@
 #include "base/json.hpp"
 #include "cluster/coordinator/store/etcd_process.hpp"
 #include "cluster/coordinator/store/file_store.hpp"
+#include "cluster/coordinator/store/forks.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -124,8 +125,9 @@ void move_aside(const Site& site, const Path& etcd_data) {
 
 }  // namespace
 
+MILLRACE_JSON(Restore, name, age, is_vouched_for)
 MILLRACE_JSON(DiskRecord, owner, age, witnessed, workers, joining, doubted, doubt, spells,
-              shared_doubts, vouched_age, stamp, witnessed_vouched)
+              shared_doubts, vouched_age, stamp, witnessed_vouched, upgraded_age, heir, restores)
 
 std::optional<DiskRecord> read_disk_record(const Site& site) {
   const Path file = record_file(site);
@@ -139,6 +141,11 @@ std::optional<DiskRecord> read_disk_record(const Site& site) {
     fail<BadInput>("{} was written by a newer millrace", file.string());
   stored.emplace("vouched_age", stored.at("age"));
   auto record = stored.get<DiskRecord>();
+  // 0.4.0 noted only the others' ages, so all ages up to the upgrade count as vouched for.
+  if (!stored.contains("witnessed_vouched")) {
+    record.witnessed_vouched = record.witnessed;
+    record.upgraded_age = record.age;
+  }
   if (!stored.contains("spells")) turn_doubts_into_spells(record);
   // Earlier releases made no stamp, and a copy of a running coordinator has the present one.
   if (is_younger_than_its_contents(file, stored.value("born", Index{0})))
@@ -188,10 +195,17 @@ std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& di
     if (!disk.doubted && !disk.joining && disk.age > 0 && disk.age >= known[name])
       names.push_back(name);
   if (std::ssize(names) >= majority) return names;
+  // One that was down while another went on has seen less.
+  std::ranges::stable_sort(names, std::greater(), [&](const std::string& name) {
+    Index ages = disks.at(name).vouched_age;
+    for (const auto& [other, age] : disks.at(name).witnessed_vouched) ages += age;
+    return ages;
+  });
   for (const std::string& name : names) {
     DiskAges seen = disks.at(name).witnessed;
     if (std::ranges::all_of(disks, [&](const auto& other) {
-          return !other.second.doubted || seen[other.first] + kAgeLag >= other.second.vouched_age;
+          return !other.second.doubted || seen[other.first] + kAgeLag >= other.second.vouched_age ||
+                 has_left_behind(other.second, *disks.find(name));
         }))
       return {name};
   }

@@ -7,6 +7,7 @@
 #include "base/json.hpp"
 #include "cluster/coordinator/credentials.hpp"
 #include "cluster/coordinator/own_key.hpp"
+#include "cluster/coordinator/store/forks.hpp"
 #include "cluster/coordinator/store/head.hpp"
 #include "cluster/leader/leader.hpp"
 
@@ -28,7 +29,8 @@ MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, w
               build, store_format, unvouched, is_copy, loading, refuted, prevails, sequence,
               has_damaged_head, has_sound_entries, lack_of_room, backlog, listening, process,
               reached, plea, free_disk_bytes, descriptor_limit, key_stage, key_cluster,
-              key_leaves_out, has_wrong_key, write_failure)
+              key_leaves_out, has_wrong_key, write_failure, has_moved, log_end, linked_workers,
+              key_name, dropped_keys)
 
 bool Greeting::is_much_faster_than(const Greeting& other) const {
   return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&
@@ -42,6 +44,15 @@ bool Greeting::hears_workers_that_miss(const Greeting& leader) const {
   const bool is_only_behind = leader.backlog > leader::kOverrunSeconds && leader.workers > 0;
   const bool hears_enough = leader.listening ? workers > leader.workers : workers >= leader.workers;
   return workers > 0 && hears_enough && !leader.loading && !is_only_behind;
+}
+
+// However few they are, the leader's jobs must do without those that call this one instead.
+bool Greeting::reaches_more_workers_than(const Greeting& leader) const {
+  const bool is_at_ease =
+      !leader.loading && !leader.listening && leader.backlog <= leader::kOverrunSeconds;
+  return workers > 0 && is_at_ease && leader.linked_workers &&
+         linked_workers > leader.linked_workers && trouble().empty() &&
+         !leader.is_much_faster_than(*this);
 }
 
 std::string Greeting::trouble() const {
@@ -82,6 +93,7 @@ Peers::Peers(const Site& site)
   // Before anybody can ask. If the disk is full, the next write that succeeds stores it.
   if (!site.alone() && own_.disk.age > 0) {
     begin_spell(own_.disk);
+    if (own_.is_copy) note_restore(own_.disk, site.own.name);
     try_disk();
   }
 
@@ -135,10 +147,8 @@ void Peers::become_unvouched() {
 }
 
 std::optional<std::pair<std::string, Index>> Peers::room_of_majority() const {
-  auto greetings = answering();
-  greetings[site_.own.name] = own();
   std::vector<std::pair<std::string, Index>> disks;
-  for (const auto& [name, greeting] : greetings)
+  for (const auto& [name, greeting] : answering_and_own())
     if (greeting.free_disk_bytes) disks.emplace_back(name, *greeting.free_disk_bytes);
   const Index dispensable = std::ssize(site_.settings.coordinators) - site_.majority();
   if (std::ssize(disks) <= dispensable) return std::nullopt;
@@ -158,9 +168,15 @@ Index Peers::count(const std::function<bool(const Greeting&)>& passes) const {
                                [&](const auto& other) { return passes(other.second); });
 }
 
-std::map<std::string, Greeting> Peers::answering() const {
+Greetings Peers::answering_and_own() const {
+  Greetings all = answering();
+  all[site_.own.name] = own();
+  return all;
+}
+
+Greetings Peers::answering() const {
   const std::lock_guard lock(mutex_);
-  std::map<std::string, Greeting> found;
+  Greetings found;
   for (const auto& [name, answer] : heard_)
     if (answer.greeting) found.emplace(name, *answer.greeting);
   return found;
@@ -221,9 +237,13 @@ bool Peers::needs_workers() const {
 
 // A sole survivor's spells are of no account until it has broken with the disks that are lost.
 Disks Peers::disks_in_quorum() const {
+  return disks_of([](const Greeting& other) { return other.ready && !other.sole_survivor; });
+}
+
+Disks Peers::disks_of(const std::function<bool(const Greeting&)>& passes) const {
   Disks disks;
   for (const auto& [name, other] : answering())
-    if (other.ready && !other.sole_survivor) disks[name] = other.disk;
+    if (passes(other)) disks[name] = other.disk;
   return disks;
 }
 
@@ -237,8 +257,10 @@ bool Peers::has_witnesses() const {
 
 Index Peers::age_witnessed() const {
   Index age = needs_workers() ? witnesses_.age() : 0;
+  const Disks::value_type self{site_.own.name, own().disk};
   for (auto& [name, greeting] : answering())
-    age = std::max(age, greeting.disk.witnessed[site_.own.name]);
+    if (!have_forked(self, {name, greeting.disk}))
+      age = std::max(age, greeting.disk.witnessed[site_.own.name]);
   return age;
 }
 
@@ -250,6 +272,7 @@ void Peers::grow_older() {
   if (self.ready && !self.unvouched && !record.doubted) record.vouched_age = record.age;
   Index workers = self.workers;
   for (const auto& [name, greeting] : answering()) {
+    meet_restores(record, site_.own.name, greeting.disk, self.ready && greeting.ready);
     record.witnessed[name] = std::max(record.witnessed[name], greeting.disk.age);
     Index& vouched = record.witnessed_vouched[name];
     if (self.ready && greeting.ready) vouched = std::max(vouched, greeting.disk.vouched_age);
@@ -262,6 +285,7 @@ void Peers::grow_older() {
 void Peers::begin_joining() {
   DiskRecord record = own().disk;
   record.joining = true;
+  record.heir.clear();
   begin_first_spell(record);
   record.doubted = count([](const Greeting& other) {
                      return other.ready && (other.disk.doubted || other.sole_survivor);
@@ -269,6 +293,7 @@ void Peers::begin_joining() {
   if (record.doubted && count(&Greeting::is_copy) > 0) record.stamp = kStampOfACopy;
   Disks quorum = disks_in_quorum();
   note_quorum(record, quorum);
+  adopt_restores(record, site_.own.name, disks_of(&Greeting::ready));
   // It is about to have all that they have, and so is no longer outdated.
   for (auto& [name, other] : quorum)
     record.vouched_age = std::max(record.vouched_age, other.witnessed_vouched[site_.own.name]);
@@ -282,11 +307,18 @@ void Peers::set_doubted() {
   store(std::move(record));
 }
 
+void Peers::name_heir(const std::string& heir) {
+  DiskRecord record = own().disk;
+  record.heir = heir;
+  store(std::move(record));
+}
+
 void Peers::start_beside_others() {
   Disks others;
   for (const auto& [name, other] : answering()) others[name] = other.disk;
   DiskRecord record = own().disk;
   note_start_beside(record, others);
+  record.heir.clear();  // of a sole survivor, whose heir is lost
   if (record != own().disk) store(std::move(record));
 }
 
@@ -302,6 +334,7 @@ void Peers::take_lost_place() {
   DiskRecord record = own().disk;
   record.doubted = true;
   record.age = age_witnessed() + kLeap;
+  adopt_restores(record, site_.own.name, disks_of(&Greeting::sole_survivor));
   begin_first_spell(record);
   if (count(&Greeting::is_copy) > 0) record.stamp = kStampOfACopy;
   store(std::move(record));
@@ -316,6 +349,7 @@ void Peers::follow_verdict() {
     if (other.ready) record.doubted = other.refuted.value_or(record.doubted);
   if (!site_.alone() && record.doubt == 0) begin_spell(record);  // of a new cluster
   note_quorum(record, disks_in_quorum());
+  if (!self.unvouched && !record.doubted) vouch_for_restore(record, site_.own.name);
   if (record != self.disk) store(record);
   if (self.unvouched || record.doubted || is_overwritten_) return;
   // Anew at each start, or a restore that skips unchanged files, as rsync does, would keep it.

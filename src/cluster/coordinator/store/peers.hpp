@@ -14,6 +14,7 @@
 #include "cluster/coordinator/background.hpp"
 #include "cluster/coordinator/http/https_client.hpp"
 #include "cluster/coordinator/store/doubts.hpp"
+#include "cluster/coordinator/store/etcd_wal.hpp"
 #include "cluster/coordinator/store/witnesses.hpp"
 
 namespace millrace::coordinator {
@@ -24,11 +25,12 @@ struct Greeting {
   // The process that answers it at each other's address, by the owner of its disk.
   std::map<std::string, Index> reached;
   std::string data_dir;
-  bool ready = false;          // its etcd member has caught up and has a quorum
-  bool leading = false;        // or about to
-  bool sole_survivor = false;  // the administrator says that the other disks are gone
-  Index workers = 0;           // that have sent it heartbeats lately
-  double write_seconds = 0;    // the least that its last few durable writes took
+  bool ready = false;                   // its etcd member has caught up and has a quorum
+  bool leading = false;                 // or about to
+  bool sole_survivor = false;           // the administrator says that the other disks are gone
+  Index workers = 0;                    // that have sent it heartbeats lately
+  std::optional<Index> linked_workers;  // that have a link to it, if only to stand by
+  double write_seconds = 0;             // the least that its last few durable writes took
   DiskRecord disk;
   std::string build;
   Index store_format = 1;  // the newest that it reads
@@ -52,12 +54,19 @@ struct Greeting {
   Index key_stage = 0;
   std::optional<std::uint64_t> key_cluster;
   std::set<std::string> key_leaves_out;
-  bool has_wrong_key = false;  // so it would shut workers out, or let others in, if it led
-  double backlog = 0;          // seconds for which a heartbeat waits to be read
+  std::string key_name;                // of the one that it calls with
+  std::set<std::string> dropped_keys;  // their names
+  bool has_wrong_key = false;          // so it would shut workers out, or let others in, if it led
+  double backlog = 0;                  // seconds for which a heartbeat waits to be read
+  // As in moves.hpp. Once it is stuck without a quorum: whether its etcd lists it at another
+  // address.
+  std::optional<bool> has_moved;
+  std::optional<LogEnd> log_end;  // once it has stopped its etcd for that
 
   bool has_slow_disk() const { return write_seconds >= 0.3; }
   bool is_much_faster_than(const Greeting& other) const;
   bool hears_workers_that_miss(const Greeting& leader) const;
+  bool reaches_more_workers_than(const Greeting& leader) const;
   bool has_quorum() const { return ready || has_damaged_head; }
   bool is_damaged() const { return has_damaged_head || has_sound_entries == false; }
   // What is wrong with it, for people. Empty if nothing is.
@@ -65,6 +74,8 @@ struct Greeting {
 };
 
 MILLRACE_HAS_JSON(Greeting);
+
+using Greetings = std::map<std::string, Greeting>;  // by the coordinators' names
 
 inline constexpr std::string_view kPeerPrefix = "/peer/";
 
@@ -95,8 +106,9 @@ class Peers {
   // Those of the others that were unvouched when they last answered.
   std::vector<Index> pleas() const;
   // Of the others that answered when last asked.
-  std::map<std::string, Greeting> answering() const;
-  // How many of those pass the test.
+  Greetings answering() const;
+  Greetings answering_and_own() const;
+  // How many of the former pass the test.
   Index count(const std::function<bool(const Greeting&)>& passes) const;
   // For each of the others that did not, why.
   std::map<std::string, std::string> silent() const;
@@ -122,6 +134,7 @@ class Peers {
   // Both this and take_lost_place make the disk a copy if it takes the doubted records of one.
   void begin_joining();
   void set_doubted();
+  void name_heir(const std::string& heir);
   // Just before its etcd starts with the records that it has.
   void start_beside_others();
   // For a disk that has_missed_verdict.
@@ -144,6 +157,7 @@ class Peers {
   Seconds greet(const std::string& name, HttpsClient& client);
   bool needs_workers() const;
   Disks disks_in_quorum() const;
+  Disks disks_of(const std::function<bool(const Greeting&)>& passes) const;
   // Gives the time, from which a disk that hangs is timed.
   double begin_writing();
   void note_failed_write(const std::exception& error);
