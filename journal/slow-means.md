@@ -46,7 +46,46 @@ covered `re_tau` in 98%, `u_mean` and `uu` in 97%, `vv` in 98%, `w_mean` in 99%,
   Longer batches are the remedy, and in these spans much of their gain is Student's factor for five batches.
 - A scalar's floor at first left out that a span of a few memories has less variance than a long one implies. It gave 0.76 and 99%.
 
-## Not done
+## Memory between batches
 
-Weak shear, canopies, stable layers and sliding walls were not checked against seeds. A map of linear drag
-is taken to grow as the square of the speed, which can leave the floor up to half too low where it takes most of the drive.
+A later survey had these flows. Unless it says otherwise, each is an open channel of 4 x 1 x 2 with 16³ cells and a stretch of 1.4.
+Each fixed span began from an earlier run's last field, with a new seed, and left out its first 15 turnovers or so.
+
+| Flow | Case |
+| --- | --- |
+| Plain; pulsating; slowly rotating | Re_b 2400; with an amplitude of 0.15 and a period of 20; with a rotation of 3e-4 |
+| Fixed gradient | Viscosity 1/2400, gradient 0.0044 |
+| Oscillating walls | Re_b 2800, amplitude 0.25, period 10 |
+| Sliding walls | Closed, 4 x 2 x 2.5, 16 x 20 x 16 cells, stretch 1.5, walls at -1 and 1, viscosity 1/1500 |
+| Rotation about z | Closed, 16 x 24 x 16 cells, stretch 1.6, Re_b 2400, rotation 0.03 |
+| Ekman layer | As above, with a stretch of 1.6 |
+| Canopy; linear drag | Viscosity 1/1600, gradient 0.012; height 0.25 and drag 2; a drag of 0.15 in the lowest 7 cells |
+| Turbine | 3 x 1 x 1.6, 20 x 16 x 16 cells, stretch 1, viscosity 1/2400, gradient 0.016, diameter 0.62 at y = -0.55, thrust 1 |
+| Rough ground | Viscosity 1/3000, gradient 0.0056, a sinusoid of height 0.12 and spacing 1 by 0.5 |
+| Heated within | Re_b 2400, a source of 0.01 and a cold wall |
+| Stable layer | Re_b 3000, Prandtl 0.71, bulk Richardson number 0.03. Turbulence died in 9 of 30 starts, which are not counted |
+| Convection with shear | Closed, 4 x 2 x 4, stretch 1.3, viscosity 0.004, buoyancy 0.5, flow rate 0.5. With 0.2 the shear is weak |
+
+[The manual](../docs/accuracy/validation-error-bars.md) has the results. Before the change, fixed spans covered a scalar's variance 85% of the time,
+the turbine's `w_mean` 81%, and free bulk velocities 86 to 92%. The runs with `until_converged` under a flow rate or between sliding walls,
+but for the heated ones, were made just before the last change below, which touches only floors.
+
+Estimators were tried on those runs' windows, and on noise with a known memory. This is the cover with 16 batches, and the mean width
+for noise without a memory.
+
+| Estimator | Ekman stresses | A memory of a quarter of the span | Width |
+| --- | --- | --- | --- |
+| The plain jackknife | 84% | 47% | 1 |
+| That times 1.3 | 93% | 57% | 1.30 |
+| The larger of it and one from the four slowest cosines | 97% | 78% | 1.35 |
+| A mean over memories, weighted by their likelihood | 93% | 82% | 1.14 |
+| 1.1 times the factor for the neighbours' correlation r, taken as r + r² | 95% | 93% | 1.30 |
+
+The last was chosen, and made the Ekman layer's long batches needless. Rarely it makes an error up to eight times too large by chance.
+So local averages, whose verdict goes by their largest error, take its usual size instead. So do the floors: with it, 2 of 16 spans
+had errors of ten times their scatter.
+
+Ekman layers that ended once converged were biased by nearly one error, presumably by the tail of their transient. With a margin of 1.3 for short
+spans, `u_mean` in wall units was covered 78% of the time, and with 1.6 it is 87%. That margin was chosen on the same seeds.
+
+Runs with `until_converged = 0.01` now average for 1.0 to 2.5 times as long, and the most under a fixed gradient.

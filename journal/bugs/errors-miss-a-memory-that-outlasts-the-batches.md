@@ -12,4 +12,4 @@ The bulk's floor took a map's linear drag, and even its force, to grow as the sp
 **Test.** `Convergence.ErrorsCoverAMemoryThatOutlastsTheBatches`, `Convergence.ABulkVelocityWandersTwiceAsFarAgainstALinearDrag`
 and `test_a_scalars_variance_is_as_unsure_as_the_square_of_its_mean`.
 
-**Cost.** Errors are about a third larger, so a given error takes up to twice as long.
+**Cost.** Errors are about a third larger, so a given error takes up to 2.5 times as long.

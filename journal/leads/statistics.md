@@ -26,7 +26,7 @@ are in `test_foreign_starts.py`, `test_scaled_starts.py` and `test_cans_starts.p
 | A sound CaNS field is shifted or mirrored on the evidence of its profile | [Fixed](../bugs/cans-field-changed-on-a-guess.md) |
 | A start that exceeds its flow rate begins with backflow at the walls | Reproduced, and no bug. Only a blow of the pressure can change a flow rate at once, and it slows every height alike. The flow that follows is the exact solution, backflow included: `test_a_start_past_its_flow_rate_slows_as_the_exact_solution_does` in `test_changed_drives.py`. By that solution the wall's stress has its sign again after (excess / u_tau)^2 / pi viscous time units, which is 5 for a quarter at Re_tau 180. Another shape would change the bytes of starts that were uploaded, and would no longer take out a CaNS frame |
 | Convection that lingers after a wall's ramp counts no turnovers | True, and no bug. The manual defines a turnover by the drive, and a drive that goes on is counted. What only lingers is dying away, so no length of it should converge: `test_convection_that_lingers_after_its_drive_has_not_converged` in `test_changed_drives.py`. Under a wall that cycles with pauses the count is low, which only makes batches longer |
-| Error bars are unchecked for whole `until_converged` runs, and under a weak shear | The first [hold in 40 seeds](../slow-means.md). The second is still unchecked |
+| Error bars are unchecked for whole `until_converged` runs, and under a weak shear | The first [were surveyed](../slow-means.md#memory-between-batches). The second [failed, and are withheld](../bugs/weak-shear-gives-rolls-error-bars.md) |
 | Steady rotating flows are often called "still changing" | Reproduced, in 10 of 56 spans of a slowly rotating channel, and in 33 of 48 of a heated one. A slow mean that wanders across a short span cannot be told from one that is settling. It only delays a verdict: all 40 heated runs with `until_converged` ended |
 | Convection without shear has no error bars | One run cannot give them. Two seeds of steady rolls differ by 0.53 in a local mean, while each is steady, so nothing within either run shows that spread |
 | `compare` runs out of memory on a table of headings, and refuses R's `write.table` | [Both are fixed](../bugs/compare-keeps-every-heading.md) |
