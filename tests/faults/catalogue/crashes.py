@@ -88,7 +88,7 @@ def machine_flaps(cluster: Injector) -> None:
 @fault(1)
 def workers_join_at_once(cluster: Injector) -> None:
     """Their calls wait in the queues of coordinators that are too busy to take them."""
-    with cluster.logged("other", workers := cluster.hosts.workers), contextlib.ExitStack() as stack:
-        with cluster.crashed(workers):
+    with contextlib.ExitStack() as stack:
+        with cluster.crashed(cluster.hosts.workers):
             stack.enter_context(cluster.frozen(cluster.hosts.coordinators))
         cluster.sleep(2, 20)

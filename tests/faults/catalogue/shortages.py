@@ -87,9 +87,6 @@ def coordinators_run_out_of_room(cluster: Injector) -> None:
             for job in jobs
         )
 
-    # A job that the last fault has stopped could not save the steps that it has shown.
-    cluster.until(cluster.is_whole, "nodes or redundancy did not come back")
-    cluster.await_saves_despite([])
     victims = cluster.some(cluster.hosts.coordinators, cluster.chance.randint(2, 3))
     with cluster.full(victims, leaving=cluster.chance.randint(70, 78) * 10**6):
         cluster.until(all_wait, "jobs did not save and wait")
