@@ -105,11 +105,15 @@ TEST_F(Splits, AreNotHeldUpByAJoinThatTheRestoredLeaderHadBegun) {
   world_.replace_leader(1);
   copy_ = world_.store;
   const Index term = world_.term();
+  const auto is_joined = [](const DatasetId& id) { return term_that_joins(id).has_value(); };
+  world_.run_until([&] { return std::ranges::any_of(world_.store.kept, is_joined); }, 60);
+  world_.ask("cancel", job_);
   join_all();
   world_.replace_leader(1);
   world_.go_back_to_term(term - 1);
-  for (auto& [name, machine] : world_.machines.all) machine.frozen_until = world_.now + 3;
+  for (auto& [name, machine] : world_.machines.all) machine.frozen_until = world_.now + 1.6;
   go_back();
+  world_.ask("accept-loss", "", {{"delete_saves", true}});
   expect_all_back();
 }
 
