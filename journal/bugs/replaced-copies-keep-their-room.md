@@ -12,6 +12,10 @@ rewrites it. Each copy that the manifest names of that shard must first be found
 a repair has overtaken cannot leave a copy counted. A backup's manifests can now name files that are gone, in a folder that is still there. So
 `accept-loss` has all copies checked.
 
+A model that then tested restores found two more effects. `node remove` accepted the absent workers to which data had moved since the backup, and
+deleted copies counted as damage. A worker that has not told its files may now have any dataset from before a restore, and the first check
+after one blames nobody. Leftovers still stay on a removed worker that returns (`Leftovers.KnownIssue*`).
+
 **Test.** `Drains.TheyFreeTheRoomOfTheCopiesThatWereMoved`, `Leftovers.*`, and `test_the_copies_that_a_drain_has_replaced_are_deleted`.
 
 **Cost.** A repaired shard is read once more. After `accept-loss` all data is read once, and `protection` is 0 until then. Old copies no longer help

@@ -1,5 +1,6 @@
 // A worker that is shown as drained can be turned off.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "leader/couriers.hpp"
 #include "leader/running_job.hpp"
@@ -105,6 +106,14 @@ struct Leftovers : testing::Test {
     world.ask("drain", "w0000");
     world.run_until([&] { return state_of(world, 0) == "drained"; }, 30);
   }
+  void restore(Store backup) {
+    world.replace_leader(1);
+    backup.written = world.store.written;
+    world.store = std::move(backup);
+    world.run_until([&] { return world.has_leader() && world.leader().complaint(); }, 10);
+    world.run_for(5);
+    world.ask("accept-loss", "");
+  }
   const Manifest& save() const { return world.store.manifests.begin()->second; }
   Index count() const {
     Index files = 0;
@@ -165,22 +174,47 @@ TEST_F(Leftovers, StayWhileTheDatasetIsWeakerThanTheListedWorkersCouldMakeIt) {
 }
 
 TEST_F(Leftovers, ThatHaveGoneDoNotCountForRestoredRecordsThatNameThem) {
-  Store backup = world.store;
+  const Store backup = world.store;
   drain();
   world.run_until([&] { return count() == 0; }, 100);
-  world.replace_leader(1);
-  backup.written = world.store.written;
-  world.store = backup;
-  world.run_until([&] { return world.has_leader() && world.leader().complaint(); }, 10);
-  world.run_for(5);
-  world.ask("accept-loss", "");
+  world.run_for(10);
+  restore(backup);
   world.run_until(
       [&] {
-        const bool is_whole = world.machines.is_whole(save());
-        EXPECT_TRUE(is_whole || world.status(job)["protection"]["workers"] <= 0) << world.now;
-        return is_whole;
+        for (const ShardRecord& shard : save().shards) {
+          std::vector<StorageNode> holders;
+          for (const auto& [name, copy] : copies_of(save().id, shard))
+            if (world.machines.all.at(name).disk.contains(copy)) holders.push_back({name});
+          EXPECT_LE(world.status(job)["protection"]["workers"],
+                    std::max<Index>(protection_of({&shard.placement, 1}, holders).workers, 0));
+        }
+        return world.machines.is_whole(save());
       },
       20);
+  for (const Json& worker : world.leader().workers()) EXPECT_EQ(worker["damaged"], 0);
+}
+
+TEST_F(Leftovers, RestoredRecordsKeepTheAbsentWorkersThatMayHaveTakenTheirPlace) {
+  for (Index more = 0; more < 6; ++more) world.machines.add();
+  world.run_for(5);
+  const Store backup = world.store;
+  for (Index n = 0; n < 6; ++n) world.ask("drain", world.machine(n).info.name);
+  world.run_until([&] { return world.machine(0).disk.empty() && count() == 0; }, 100);
+  for (Index n = 6; n < 12; ++n) world.machines.stop(world.machine(n));
+  restore(backup);
+  world.run_for(30);
+  EXPECT_THAT(world.ask("remove", "w0006").body.value("error", ""), HasSubstr("not been rebuilt"));
+}
+
+// Expected to fail. It returns as a new worker, which no manifest has among its former holders.
+TEST_F(Leftovers, KnownIssueTheyGoFromARemovedWorkerThatReturns) {
+  world.crash(world.machine(0));
+  world.run_for(30);
+  ASSERT_EQ(world.ask("remove", "w0000").status, 200);
+  world.machines.start(world.machine(0));
+  world.run_for(100);
+  const Index files = count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(files, 0), "files");
 }
 
 struct DrainsAndUploads : testing::Test {

@@ -442,9 +442,12 @@ void take_damage(Cluster& cluster, std::span<const Damage> damage) {
     if (dataset->repairs.contains(shard.rank)) dataset->care[shard.rank].questioned.insert(node);
     if (!dataset->next.copies.mark_bad(shard.rank, node)) continue;
     on_marked(cluster, *dataset);
+    // Restored records may name a copy that has since been deleted as a leftover.
+    const bool is_excused =
+        dataset->next.era != cluster.era && dataset->next.copies.is_unchecked(shard.rank, node);
     // Files often go together, and once this one is rebuilt its inventory would hide the rest.
     doubt_copies(cluster, *dataset, node);
-    if (Worker* const worker = find(cluster.workers, node))
+    if (Worker* const worker = find(cluster.workers, node); worker != nullptr && !is_excused)
       count_damage(cluster, *worker, shard.dataset, what);
   }
 }

@@ -18,13 +18,6 @@ bool holds_only_lost_slabs(const Cluster& cluster, const Dataset& dataset, const
          (!dataset.durable || std::ranges::none_of(dataset.durable->manifest.shards, is_of_use));
 }
 
-// A worker that is up says so itself, once this leader has had its inventory.
-bool may_have_files(const Dataset& dataset, const Worker& worker) {
-  return worker.up() && worker.checked_at != kLongAgo
-             ? std::ranges::binary_search(worker.inventory, dataset.id())
-             : dataset.next.copies.is_former_holder(worker.name());
-}
-
 // A new leader has yet to measure it.
 bool lacks_a_shard(const Cluster& cluster, const Dataset& dataset) {
   if (dataset.protection) return is_unreadable(dataset);
@@ -49,7 +42,7 @@ bool is_surely_safe(const Cluster& cluster, const Dataset& dataset) {
 // workers needed again. Those that are about to go, or that the records know nothing of, as after a
 // restore, are not let go so lightly.
 bool may_need_strays(const Cluster& cluster, const Dataset& dataset, const Worker& worker) {
-  if (dataset.deleted || !may_have_files(dataset, worker)) return false;
+  if (dataset.deleted || !may_have_files(cluster, dataset, worker)) return false;
   if (worker.up() && (worker.is_doomed() || !dataset.next.copies.is_former_holder(worker.name())))
     return dataset.durable && !is_surely_safe(cluster, dataset);
   return lacks_a_shard(cluster, dataset);
@@ -103,6 +96,14 @@ bool Needs::gives(const Dataset* dataset, const Protection& wanted) const {
          (dataset->protection ? *dataset->protection >= wanted
                               : !dataset->next.copies.has_unchecked()) &&
          protection_on(dataset->next, sure_) >= wanted;
+}
+
+bool may_have_files(const Cluster& cluster, const Dataset& dataset, const Worker& worker) {
+  const bool has_told = worker.checked_at != kLongAgo;
+  const bool has_listed = std::ranges::binary_search(worker.inventory, dataset.id());
+  if (worker.up() && has_told) return has_listed;
+  return dataset.next.copies.is_former_holder(worker.name()) ||
+         (dataset.next.era != cluster.era && (has_listed || !has_told));
 }
 
 bool needs_worker(const Cluster& cluster, const Dataset& dataset, const Worker& worker) {

@@ -34,6 +34,9 @@ class Needs {
   Protection most_kept_;
 };
 
+// A worker that is up says so itself, once this leader has had its inventory. Records that have
+// gone back in time cannot know where a dataset has been moved to since.
+bool may_have_files(const Cluster& cluster, const Dataset& dataset, const Worker& worker);
 // Whether the worker has a copy that counts, or is being sent one, or may have files that could
 // help to make the dataset whole or safe.
 bool needs_worker(const Cluster& cluster, const Dataset& dataset, const Worker& worker);

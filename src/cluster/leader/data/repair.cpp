@@ -375,9 +375,10 @@ std::optional<std::string> why_unreadable(const Cluster& cluster, const Dataset&
       if (!is_up(node)) missing.insert(node);
   }
   if (!lacks_copies) return std::nullopt;
-  const auto [down, unchecked] = unseen_holders(cluster, dataset);
+  const std::set<NodeName> unchecked = unseen_holders(cluster, dataset).unchecked;
   if (!unchecked.empty()) return fmt::format("is being looked for on {}", list_of(unchecked));
-  missing.insert(down.begin(), down.end());
+  for (const auto& [name, worker] : cluster.workers)
+    if (worker.record.down && may_have_files(cluster, dataset, worker)) missing.insert(name);
   if (missing.empty()) return "cannot be made whole: too few of its copies are left";
   return fmt::format("cannot be made whole until more of these machines return: {}",
                      list_of(missing));

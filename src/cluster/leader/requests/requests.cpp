@@ -91,7 +91,8 @@ Answer wind_down(Cluster& cluster, const Request& request) {
     if (job->run && job->life().is_active() && job->life().stop() == Stop::none)
       stop_at_save(cluster, *job, Stop::restart, "the cluster is being stopped");
     if (job->run && job->run->save_trouble.empty()) saving.push_back(job->id);
-    if (job->life().has_workers() && has_unsaved_steps(*job)) unsaved.push_back(job->id);
+    if ((job->life().is_active() || job->life().is_pausing()) && has_unsaved_steps(*job))
+      unsaved.push_back(job->id);
   }
   return answer({{"saving", saving}, {"unsaved", unsaved}});
 }
