@@ -20,10 +20,10 @@ def record(nodes, name):
     return json.loads((nodes.data(name) / "disk.json").read_text())
 
 
-def wait_until_all_pass(nodes, key, margin, beyond=None):
+def wait_until_all_pass(nodes, key, margin, beyond=None, without=()):
     beyond = beyond or max(record(nodes, name)[key] for name in nodes.coordinators)
     wait_until(lambda: all(record(nodes, name)[key] > beyond + margin
-                           for name in nodes.coordinators))
+                           for name in nodes.coordinators if name not in without))
 
 
 def etcds_of(nodes):
@@ -38,7 +38,7 @@ def etcds_of(nodes):
 
 @pytest.mark.parametrize("count, newer, backups_ran, seed, is_of_0_4", [
     (3, 1, False, 0, False), (3, 1, True, 1, False), (3, 2, True, 4, False), (5, 1, True, 3, False),
-    (3, 1, True, 2, True)])
+    (3, 1, True, 2, True), (3, 1, "without waiting", 5, False)])
 def test_newer_folders_prevail_over_backups_that_no_worker_has_seen(
     start_cluster, case, tmp_path, count, newer, backups_ran, seed, is_of_0_4
 ):
@@ -61,6 +61,10 @@ def test_newer_folders_prevail_over_backups_that_no_worker_has_seen(
         shutil.rmtree(tmp_path / "backup")
         if backups_ran:
             nodes.start(*names)
+            if backups_ran == "without waiting":
+                nodes.wait_for_refusal("--keep-saves")
+                cluster.command("cluster", "accept-loss", "--keep-saves")
+                wait_until_all_pass(nodes, "vouched_age", 4, beyond=newest)
             wait_until_all_pass(nodes, "age", 2, beyond=newest)
             nodes.kill(*names)
         for name in names[:newer]:
@@ -74,6 +78,79 @@ def test_newer_folders_prevail_over_backups_that_no_worker_has_seen(
         nodes.start(*nodes.workers)
         nodes.wait_for_all()
         assert cluster.watch(job) == rows
+
+
+def test_a_newer_folder_prevails_though_it_has_started_beside_an_empty_one(start_cluster, tmp_path):
+    with Nodes(start_cluster(workers=1, coordinators=3)) as nodes:
+        newer, restored, empty = nodes.coordinators
+        wait_until_all_pass(nodes, "vouched_age", 0)
+        nodes.kill(restored)
+        shutil.copytree(nodes.data(restored), tmp_path / "backup")
+        nodes.start(restored)
+        wait_until_all_pass(nodes, "vouched_age", 3)
+        nodes.kill(*nodes.coordinators)
+        nodes.put_back(restored, tmp_path / "backup")
+        shutil.rmtree(nodes.data(empty))
+        nodes.start(newer, empty)
+        wait_until(lambda: etcds_of(nodes))
+        nodes.start(restored)
+        nodes.wait_for_all()
+
+
+def test_a_backup_that_has_run_gives_way_to_a_survivor_that_started_first(start_cluster, tmp_path):
+    with Nodes(start_cluster(workers=1, coordinators=3)) as nodes:
+        newer, empty, late = names = nodes.coordinators
+        wait_until_all_pass(nodes, "vouched_age", 0)
+        nodes.kill(*names)
+        for name in names:
+            shutil.copytree(nodes.data(name), tmp_path / name)
+        nodes.start(*names)
+        wait_until_all_pass(nodes, "vouched_age", 3)
+        nodes.kill(*names, *nodes.workers)
+        newest = max(record(nodes, name)["age"] for name in names)
+        nodes.data(newer).rename(tmp_path / "newer")
+        for name in names:
+            nodes.put_back(name, tmp_path / name)
+        nodes.start(*names)
+        wait_until_all_pass(nodes, "age", 0, beyond=newest)
+        nodes.kill(*names)
+        nodes.put_back(newer, tmp_path / "newer")
+        (nodes.data(newer) / "sole-survivor").touch()
+        nodes.start(newer, late)
+        wait_until((nodes.data(late) / "set-aside").exists, timeout=30)
+        shutil.rmtree(nodes.data(empty))
+        nodes.start(empty, *nodes.workers)
+        nodes.wait_for_all()
+        assert not (nodes.data(newer) / "set-aside").exists()
+
+
+def test_a_backup_that_was_off_as_the_loss_was_accepted_makes_a_quorum(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        first, second, absent = names = nodes.coordinators
+        wait_until_all_pass(nodes, "vouched_age", 0)
+        nodes.kill(*names)
+        for name in names:
+            shutil.copytree(nodes.data(name), tmp_path / name)
+        nodes.start(*names)
+        wait_until_all_pass(nodes, "vouched_age", 1)
+        cluster.command("user", "add", "ada")
+        cluster.command("user", "remove", "ada")  # which waits for the worker to hear of it
+        nodes.kill(*names)
+        for name in names:
+            nodes.put_back(name, tmp_path / name)
+        nodes.start(*names)
+        wait_until(lambda: all(len(record(nodes, name)["shared_doubts"]) == 2 for name in names))
+        nodes.kill(absent)
+        refusal = cluster.command("cluster", "accept-loss", "--keep-saves", status=2).stderr
+        assert "nothing was done" in refusal
+        cluster.command("cluster", "accept-loss", "--delete-saves")
+        wait_until(lambda: not record(nodes, second)["doubted"])
+        nodes.kill(first)
+        wait_until(lambda: "no quorum" in str(nodes.answers()))
+        nodes.start(absent)
+        wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
+        wait_until(lambda: Api.leader(cluster).post("/v1/accept-loss/keep-saves", {})[0] == 200)
 
 
 def test_a_doubted_disk_does_not_overwrite_backups_from_its_doubt_that_have_gone_on(
@@ -126,6 +203,37 @@ def test_a_doubted_disk_does_not_overwrite_backups_from_its_doubt_that_have_gone
         nodes.start(third)
         nodes.wait_for_all()
         assert cluster.watch(job) == rows
+
+
+@pytest.mark.parametrize("are_moved", [False, True])
+def test_one_that_was_off_as_the_whole_cluster_was_restored_joins_afresh(
+    start_cluster, case, tmp_path, are_moved
+):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        *pair, third = nodes.coordinators
+        restored = [*pair, *nodes.workers]
+        wait_until_all_pass(nodes, "vouched_age", 0)
+        nodes.kill(*restored, third)
+        for name in restored:
+            shutil.copytree(nodes.data(name), tmp_path / name)
+        nodes.start(*restored, third)
+        wait_until_all_pass(nodes, "vouched_age", 6)
+        nodes.kill(*restored, third)
+        for name in restored:
+            nodes.put_back(name, tmp_path / name)
+        nodes.start(*restored)
+        job = cluster.submit(case())
+        rows = cluster.watch(job)
+        wait_until(lambda: all(record(nodes, name)["stamp"] > 0 for name in pair))
+        if are_moved:
+            nodes.kill(*pair)
+            for name in pair:
+                nodes.put_back(name, nodes.data(name).rename(tmp_path / f"moved-{name}"))
+        nodes.start(third, *pair * are_moved)
+        nodes.wait_for_all()
+        assert cluster.watch(job) == rows
+        assert (nodes.data(third) / "set-aside").exists()
 
 
 def test_a_sole_survivor_may_be_named_just_as_the_others_fall_silent(start_cluster, case):

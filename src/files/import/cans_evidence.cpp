@@ -191,7 +191,7 @@ Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> 
     const auto slip = [&](Index n) { return mean_of_both(grid, mean, n, 0, settings) - wanted; };
     const bool may_reach_wall =
         settings.initial.scale.value_or(1) * std::abs(offset) <= unresolved_swing(grid, settings) ||
-        (grid.ny() >= 3 && steepens_to_wall(grid, {slip(0), slip(1), slip(2)}));
+        sure_slip(grid, slip) == 0;
     if (!agrees && is_shown && !may_reach_wall &&
         std::abs(offset) <= kFastestFrame * range_of(grid, mean))
       return as_shown;
@@ -246,7 +246,11 @@ void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, const Cas
   refuse_if(!settings.flow.bulk_velocity && !settings.initial.wall_velocity &&
                 in_x * (slip(1, 0) - slip(0, 0)) < 0,
             0, in_x, kLeastMiss);
-  refuse_if(!settings.walls.oscillation, 1, sure_slip(grid, [&](Index n) { return slip(n, 1); }),
+  // A profile that was written by hand may not quite meet its walls, but a frame moves all of it.
+  const double in_z = sure_slip(grid, [&](Index n) { return slip(n, 1); });
+  double bulk = 0;
+  for (Index j = 0; j < grid.ny(); ++j) bulk += slip(j, 1) * grid.dy(j) / height_of(grid);
+  refuse_if(!settings.walls.oscillation && std::abs(bulk - in_z) < std::abs(in_z), 1, in_z,
             kLeastMiss);
 }
 

@@ -32,6 +32,19 @@ TEST(Disk, ACopyOfAFolderThatHasNoStampIsKnownAndStaysSo) { expect_a_copy_to_be_
 
 TEST(Disk, SoIsOneThatIsPutBackBesideItsStamp) { expect_a_copy_to_be_known(true); }
 
+TEST(Disk, OfTwoNewerDisksThatAreNoMajorityTheLatestPrevails) {
+  const DiskRecord lagging{.age = 50, .vouched_age = 50, .witnessed_vouched = {{"b", 10}}};
+  const DiskRecord latest{.age = 30, .vouched_age = 30, .witnessed_vouched = {{"a", 50}}};
+  EXPECT_EQ(newer_disks({{"a", lagging}, {"b", latest}, {"c", {.doubted = true}}}, 3),
+            std::vector<std::string>{"b"});
+}
+
+TEST(Disk, ABackupThatHasOnlyAgedDoesNotPrevailOverASurvivor) {
+  const DiskRecord backup{.age = 50, .witnessed = {{"b", 50}}, .witnessed_vouched = {{"b", 2}}};
+  const DiskRecord survivor{.age = 20, .doubted = true, .vouched_age = 20};
+  EXPECT_TRUE(newer_disks({{"a", backup}, {"b", survivor}}, 2).empty());
+}
+
 TEST(Disk, ACopyThatIsSetAsideIsAWholeDataFolderDespiteAnEarlierTry) {
   const TemporaryFolder folder;
   const Site site{.data_folder = folder.path()};

@@ -111,6 +111,7 @@ HttpResponse accept_loss(const Call& call) {
   if (!call.administrator) throw HttpError(403, "only the administrator may accept a loss");
   Json body = json_body(call.request);
   body["was_warned"] = call.leadership.has_warned();
+  if (call.request.path.ends_with("/keep-saves")) body["delete_saves"] = false;
   if (body.contains("delete_saves") && !body["delete_saves"].is_boolean())
     throw HttpError(400, "delete_saves must be true or false");
   while (call.leadership.view(std::mem_fn(&Leader::is_gathering_marks)) &&
@@ -126,7 +127,8 @@ HttpResponse wind_down(const Call& call) {
 HttpResponse rekey(const Call& call) {
   if (!call.administrator) throw HttpError(403, "only the administrator may replace node.key");
   if (const Json body = json_body(call.request); body.contains("generation"))
-    call.rekeyer.ask(body["generation"], body.value("without", std::set<NodeName>()));
+    call.rekeyer.ask(body["generation"], body.value("without", std::set<NodeName>()),
+                     body.value("admit", false));
   return json_response(call.rekeyer.progress());
 }
 

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "base/clock.hpp"
+#include "cluster/coordinator/store/forks.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -58,14 +59,15 @@ void note_start_beside(DiskRecord& record, const Disks& others) {
 bool has_missed_verdict(const std::string& name, const Disks& disks) {
   const DiskRecord& disk = disks.at(name);
   return disk.doubted && std::ranges::any_of(disks, [&](const auto& other) {
-           return !other.second.doubted && descends_from_its_quorum(other.second, disk);
+           return !other.second.doubted && descends_from_its_quorum(other.second, disk) &&
+                  !have_forked(*disks.find(name), other);
          });
 }
 
 bool is_outdated(const std::string& name, const Disks& disks) {
   return std::ranges::any_of(disks, [&](const auto& other) {
     const DiskAges& seen = other.second.witnessed_vouched;
-    return !other.second.doubted && seen.contains(name) &&
+    return !other.second.doubted && !have_forked(*disks.find(name), other) && seen.contains(name) &&
            seen.at(name) > std::max(disks.at(name).vouched_age, disks.at(name).upgraded_age);
   });
 }

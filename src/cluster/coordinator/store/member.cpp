@@ -8,6 +8,7 @@
 #include "base/machine.hpp"
 #include "cluster/coordinator/store/entries.hpp"
 #include "cluster/coordinator/store/etcd_wal.hpp"
+#include "cluster/coordinator/store/forks.hpp"
 #include "cluster/coordinator/store/moves.hpp"
 
 namespace millrace::coordinator {
@@ -29,6 +30,7 @@ constexpr double kStrandingSeconds = 5;
 
 // Until then, newer records that are yet to be put back may name files that these do not.
 bool is_vouched_for(const Greeting& own) { return !own.unvouched && !own.disk.doubted; }
+bool is_in_a_vouched_quorum(const Greeting& other) { return other.ready && is_vouched_for(other); }
 
 // One that was down at the verdict merely lags, unless it is to go on by itself. A copy that
 // another disk shows to be outdated is doubted, just as if the workers had shown that.
@@ -42,6 +44,24 @@ Disks disks_after_verdicts(const Peers& peers) {
     if (greeting.is_copy && is_outdated(name, stored)) disks[name].doubted = true;
   }
   return disks;
+}
+
+// One that has just given way is empty, but may still say that it is ready.
+bool have_undoubted_quorum(const Peers& peers, const Disks& disks) {
+  return std::ranges::any_of(peers.answering(), [&](const auto& other) {
+    const auto disk = disks.find(other.first);
+    return other.second.ready && has_taken_part(other) && disk != disks.end() &&
+           !disk->second.doubted;
+  });
+}
+
+// An outdated copy does so even if it was off for the moment in which the newer disk prevailed.
+bool must_give_way(const Site& site, const Peers& peers) {
+  const bool is_only_outdated = !peers.own().disk.doubted;
+  const auto takes_its_place = [&](const Greeting& other) {
+    return other.prevails || (is_only_outdated && other.sole_survivor && !other.disk.doubted);
+  };
+  return peers.count(takes_its_place) > 0 && disks_after_verdicts(peers).at(site.own.name).doubted;
 }
 
 bool has_etcd_data(const Site& site) {
@@ -157,9 +177,7 @@ Seconds EtcdMember::supervise() {
   has_been_in_a_quorum_ = has_been_in_a_quorum_ || peers_.own().ready;
   if (const auto status = process_ ? process_->exit_status() : std::nullopt)
     return note_exit(*status);
-  if (peers_.count(&Greeting::prevails) > 0 &&
-      disks_after_verdicts(peers_).at(site_.own.name).doubted)
-    give_way();
+  if (must_give_way(site_, peers_)) give_way();
   if (peers_.own().ready && std::filesystem::exists(survivor_file(site_))) {
     peers_.become_unvouched();
     etcd_.require_quorum(peers_.slowness());  // `ready` outlasts a quorum by some seconds
@@ -182,6 +200,8 @@ Seconds EtcdMember::supervise() {
     process_.reset();
     rejoins_ = true;
   }
+  if (process_ && !peers_.own().has_quorum() && (is_on_a_losing_fork() || has_started_too_soon()))
+    process_.reset();
   if (process_ && !site_.alone()) fit_elections_to_disks();
   if (process_ && !site_.alone()) check_addresses();
   const double now = monotonic_seconds();
@@ -350,6 +370,15 @@ void EtcdMember::start() {
   if (std::ssize(others) + 1 < site_.majority()) return set_obstacle(std::string(kNoQuorum));
 
   if (awaits_newer_disks()) return cease_to_be_stranded();
+  // If workers refute the others, this one may yet prevail.
+  if (is_on_a_losing_fork()) {
+    cease_to_be_stranded();
+    if (peers_.count(is_in_a_vouched_quorum) > 0) return join();
+    return set_obstacle(
+        "this coordinator's records and another's have gone different ways since a restore. It "
+        "takes the others' once they have a quorum. To go on from its own, make it the "
+        "sole-survivor");
+  }
 
   if (has_data && !has_been_in_a_quorum_ && !peers_.has_witnesses())
     return set_obstacle(
@@ -397,12 +426,7 @@ bool EtcdMember::awaits_newer_disks() {
   const DiskRecord& own = disks.at(site_.own.name);
   if (peers_.own().disk.doubted && !own.doubted) peers_.lift_doubt();
   const std::vector<std::string> newer = newer_disks(disks, site_.majority());
-  // One that has just given way is empty, but may still say that it is ready.
-  const bool have_quorum = std::ranges::any_of(peers_.answering(), [&](const auto& other) {
-    const auto disk = disks.find(other.first);
-    return other.second.ready && has_taken_part(other) && disk != disks.end() &&
-           !disk->second.doubted;
-  });
+  const bool have_quorum = have_undoubted_quorum(peers_, disks);
   const bool is_newer =
       !have_quorum && has_etcd_data(site_) && std::ranges::count(newer, site_.own.name) > 0;
   const bool is_sole = std::ssize(newer) < site_.majority();
@@ -424,6 +448,19 @@ bool EtcdMember::awaits_newer_disks() {
         "all of them must be up, and any with those records that has run on must be started again",
         fmt::join(newer, " and ")));
   return true;
+}
+
+bool EtcdMember::has_started_too_soon() const {
+  if (voting_ || peers_.own().sole_survivor || peers_.count(&Greeting::sole_survivor) > 0)
+    return false;
+  const Disks disks = disks_after_verdicts(peers_);
+  return std::ranges::count(newer_disks(disks, site_.majority()), site_.own.name) > 0 &&
+         !have_undoubted_quorum(peers_, disks);
+}
+
+bool EtcdMember::is_on_a_losing_fork() const {
+  return !peers_.own().sole_survivor &&
+         is_outnumbered(site_.own.name, disks_after_verdicts(peers_), site_.majority());
 }
 
 void EtcdMember::give_way() {
@@ -451,8 +488,7 @@ void EtcdMember::join() {
   if (!peers_.own().disk.joining) set_aside(site_);
   peers_.begin_joining();
   std::filesystem::remove_all(etcd_folder(site_));
-  if (peers_.count([](const Greeting& other) { return other.ready && is_vouched_for(other); }) > 0)
-    thin_set_aside(site_);
+  if (peers_.count(is_in_a_vouched_quorum) > 0) thin_set_aside(site_);
   damage_watch_.begin_again();
   etcd.add_learner(url_of(site_.own.etcd_peer));
   start_beside(etcd.members());
@@ -496,9 +532,12 @@ bool EtcdMember::join_survivor() {
 
 // The others then join it as they would any quorum.
 void EtcdMember::drop_others_if_none_can_vote() {
-  // Others that have records may have a quorum, at addresses that this one never heard of.
+  // Others that have records may find a quorum, at addresses that this one never heard of, unless
+  // they are stuck. A majority that is stuck elects an heir instead.
   const auto others = peers_.answering();
-  if (std::ssize(others) + 1 < site_.majority() || std::ranges::any_of(others, has_taken_part))
+  const Index with_records = std::ranges::count_if(others, has_taken_part);
+  if (std::ssize(others) + 1 < site_.majority() || with_records + 1 >= site_.majority() ||
+      with_records > peers_.count(is_stuck))
     return;
   if (has_dropped_others_ || monotonic_seconds() - started_ < kSettlingSeconds ||
       voters_for(site_, site_.own, members_known_to(site_.own.etcd_peer, site_.cluster), others))
