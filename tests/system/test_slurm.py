@@ -104,10 +104,19 @@ def allocation(tmp_path):
         return started[-1]
 
     yield start
+    process_groups.kill(groups_with(f"STATE={tmp_path}"))
     for script in started:
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(script.pid, signal.SIGKILL)
         script.wait()
+
+
+def groups_with(variable):
+    """The id of a script that has ended may by now be that of another test's node."""
+    groups = set()
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if variable.encode() in (process / "environ").read_bytes().split(b"\0"):
+                groups.add(os.getpgid(int(process.name)))
+    return groups
 
 
 def status_of(script):
