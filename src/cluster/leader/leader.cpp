@@ -117,6 +117,7 @@ struct Leader::State {
   Repairer repairer{cluster};
   std::deque<PendingReply> replies;
   decltype(Output::replies) objections;  // to `accept-loss`, which rest on no record
+  std::set<NodeName> stopped_while_behind;
   double unix_offset = 0;
   double stretch = 1;
   double called_at = 0;
@@ -137,6 +138,13 @@ struct Leader::State {
       cluster.now += std::min(now - called_at, kLongestGapSeconds) / stretch;
     cluster.date = unix_offset + now;
     called_at = now;
+  }
+
+  void take_stop(const NodeName& name) {
+    Worker* const worker = find(cluster.workers, name);
+    if (worker == nullptr) return;
+    mark_down(cluster, *worker, "its process ended");
+    lose_member(cluster, *worker, worker->note);
   }
 
   // At every tick on a small cluster.
@@ -199,6 +207,7 @@ struct Leader::State {
     }
     if (timeline.is_behind()) doubt_every_disk(cluster);
     const bool accepted = timeline.accept_loss();
+    for (const NodeName& name : std::exchange(stopped_while_behind, {})) take_stop(name);
     add_mark(accepted ? taken.done : taken.refused, mark);
     if (mark) cluster.touch(Singleton::ledger);
     return {200, {{"accepted", accepted}}};
@@ -271,7 +280,9 @@ Leader::State::Hearing Leader::State::hear_directly(const Report& report) {
   auto heartbeat = unflatten<Heartbeat>(report.body);
   const WorkerInfo& info = heartbeat.info;
   const Timeline::Standing standing = timeline.hear(heartbeat);
-  if (namesake_of(cluster, info) != nullptr || timeline.is_behind()) return Hearing::ignored;
+  if (namesake_of(cluster, info) != nullptr) return Hearing::ignored;
+  stopped_while_behind.erase(info.name);
+  if (timeline.is_behind()) return Hearing::ignored;
   if (standing == Timeline::Standing::abandoned) {
     if (!heartbeat.inventory) return Hearing::lacks_inventory;
     std::optional<Errands> errands = timeline.recall(*heartbeat.inventory);
@@ -310,11 +321,10 @@ bool Leader::on_summary(double now, const Summary& summary) {
 
 void Leader::on_link_closed(double now, const NodeName& name) {
   state_->advance(now);
-  Cluster& cluster = state_->cluster;
-  Worker* const worker = find(cluster.workers, name);
-  if (worker == nullptr || state_->timeline.is_behind()) return;
-  mark_down(cluster, *worker, "its process ended");
-  lose_member(cluster, *worker, worker->note);
+  if (state_->timeline.is_behind())
+    state_->stopped_while_behind.insert(name);
+  else
+    state_->take_stop(name);
 }
 
 void Leader::on_request(double now, Index request_id, const Request& request) {
