@@ -6,7 +6,7 @@
 
 **Cause.** A rebuild takes its job's `min_workers`, which `resize` cannot lower once the job is cancelled.
 
-**Fix.** The rebuild of such a job asks for no more than the healthy workers.
+**Fix.** The rebuild of such a job makes do with one worker. Counting the healthy ones failed if a disk was full.
 
 **Test.** `WeakSaves.ACancelledJobIsRebuiltOnTheWorkersThatAreLeft`.
 

@@ -183,6 +183,11 @@ class Planner {
     // A new shape is of no use with empty places, since a narrower one would do better.
     const Index k = placement.data_fragments;
     if (k > 1 && k != named_.data_fragments && has(placement.holders, "")) return;
+    // Where there are workers enough for its own code, another could only keep a second rack.
+    if (!means_.has_room_to_recode && named_.data_fragments > 1 && k != named_.data_fragments &&
+        kept_.racks > 1 && present_ >= kFullProtection &&
+        means_.targets.size() > named_.holders.size())
+      return;
     Protection protection = protection_at(placement, means_.sites);
     if (moves_a_settled_shard(placement)) protection = up_to_one_rack(protection);
     const Merit merit = merit_of(protection, placement);

@@ -1,5 +1,6 @@
 // A large cluster's saves have the wide code, keep it, and hold nothing up for it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/state/records.hpp"
@@ -248,6 +249,38 @@ TEST(WideCode, ADrainCostsNoSecondRack) {
     run.drain({24, 25});
     EXPECT_EQ(run.protection()["racks"], 2);
   }
+}
+
+TEST(WideCode, ADrainCodesNothingAnewForASecondRackOnDisksThatAreHalfFull) {
+  WideJob run(25, 4, 10, 5);
+  for (auto& [name, machine] : run.world.machines.all)
+    machine.stored_bytes = machine.foreign_bytes = machine.info.disk_bytes / 5 * 3;
+  run.world.run_for(5);
+  run.world.ask("drain", "w0024");
+  run.world.run_for(60);
+  EXPECT_EQ(run.manifest().shards[0].placement.data_fragments, kWideCode.data);
+  EXPECT_EQ(run.protection()["racks"], 2);
+}
+
+// Expected to fail. New saves are asked only for what the workers that stay could give.
+TEST(WideCode, KnownIssueAJobThatGoesOnAfterADrainKeepsItsSecondRack) {
+  WideJob run(25, 4, 10, 5);
+  run.drain({24, 25});
+  run.world.ask("extend", run.job, {{"steps", 30}});
+  run.world.run_for(30);
+  const Index racks = run.protection()["racks"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(racks, 2), "racks");
+}
+
+// Expected to fail. The wide code is taken although the narrow one survived more racks.
+TEST(WideCode, KnownIssueTheTwentyFourthWorkerCostsNoRack) {
+  std::vector<StorageNode> nodes;
+  for (const char rack : std::string("aaaaabbbbccccddddeeefff"))
+    nodes.push_back({fmt::format("w{}", nodes.size()), {rack}});
+  ASSERT_EQ(racks_for_any_owner(nodes, 0), 2);
+  nodes.push_back({"w23", "a"});
+  const Index racks = racks_for_any_owner(nodes, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(racks, 2), "racks");
 }
 
 TEST(WideCode, WholeShardsDoNotCrowdIntoARackThatIsShortOfAWorker) {

@@ -59,15 +59,14 @@ std::vector<DatasetId> to_fetch(const Cluster& cluster, const Job& job, const Da
 // The fewest workers and the most that a rebuild waits for. They are its job's, as far as the
 // layout has ranks for them. A job that can no longer be resized makes do with those that there
 // are.
-std::pair<Index, Index> size_for(Cluster& cluster, const Job& job, const Plan& plan) {
-  Index ranks = plan.task.author.layout.ranks();
-  if (job.life().is_final())
-    ranks = std::clamp<Index>(std::ssize(healthy_workers(cluster)), 1, ranks);
-  return {std::min(job.spec().fewest, ranks), std::min(job.spec().wanted, ranks)};
+std::pair<Index, Index> size_for(const Job& job, const Plan& plan) {
+  const Index ranks = plan.task.author.layout.ranks();
+  return {job.life().is_final() ? 1 : std::min(job.spec().fewest, ranks),
+          std::min(job.spec().wanted, ranks)};
 }
 
 void assign(Cluster& cluster, Job& rebuild, const Job& job, Plan plan) {
-  const auto [fewest, wanted] = size_for(cluster, job, plan);
+  const auto [fewest, wanted] = size_for(job, plan);
   rebuild.next.spec = std::make_shared<const JobSpec>(JobSpec{.user = job.spec().user,
                                                               .settings = std::move(plan.settings),
                                                               .wanted = wanted,
@@ -88,11 +87,11 @@ void assign(Cluster& cluster, Job& rebuild, const Job& job, Plan plan) {
   cluster.touch(rebuild.id);
 }
 
-bool is_assigned(Cluster& cluster, const Job& rebuild, const Job& job, const Plan& plan) {
+bool is_assigned(const Job& rebuild, const Job& job, const Plan& plan) {
   const JobSpec& spec = rebuild.spec();
   return rebuild.progress().save == plan.source.save && spec.settings == plan.settings &&
          spec.rebuild->author == plan.task.author && spec.rebuild->datasets == plan.task.datasets &&
-         std::pair(spec.fewest, spec.wanted) == size_for(cluster, job, plan);
+         std::pair(spec.fewest, spec.wanted) == size_for(job, plan);
 }
 
 Job& start_rebuild(Cluster& cluster, Job& job, Plan plan) {
@@ -308,7 +307,7 @@ bool take_next_task(Cluster& cluster, Job& rebuild) {
     block(cluster, rebuild, "it waits for the kept copy to be fetched");
     return false;
   }
-  if (!is_assigned(cluster, rebuild, *job, std::get<Plan>(plan)))
+  if (!is_assigned(rebuild, *job, std::get<Plan>(plan)))
     assign(cluster, rebuild, *job, std::move(std::get<Plan>(plan)));
   return true;
 }
