@@ -29,12 +29,15 @@ bool Dispatcher::Holding::take_if_lacking(Digest digest) {
 }
 
 bool Dispatcher::is_overtaken(const Report& report) const {
+  if (const LastWord* const last = find(last_words_, report.worker))
+    return last->process == report.process && last->number >= report.number;
   const Contact* const contact = find(contacts_, report.worker);
   return contact != nullptr && contact->process == report.process &&
          contact->number >= report.number;
 }
 
 Dispatcher::Contact& Dispatcher::note(const Report& report, const NodeName& route) {
+  last_words_.erase(report.worker);
   const auto [entry, is_new] = contacts_.try_emplace(report.worker);
   Contact& contact = entry->second;
   if (is_new) contact = {.letter = {.sent = report.letter}, .post = {.sent = report.post}};
@@ -110,7 +113,13 @@ void Dispatcher::drop_lost_workers() {
     if (const Worker* worker = find(cluster_.workers, name);
         !contact.recall && (worker == nullptr || !worker->up()))
       lost.insert(name);
-  for (const NodeName& name : lost) drop(name);
+  for (const NodeName& name : lost) {
+    const Contact& contact = contacts_.at(name);
+    last_words_[name] = {contact.process, contact.number};
+    drop(name);
+  }
+  std::erase_if(last_words_,
+                [&](const auto& entry) { return !cluster_.workers.contains(entry.first); });
 }
 
 void Dispatcher::summon_overdue_workers() {

@@ -37,6 +37,11 @@ class Dispatcher {
 
     bool take_if_lacking(Digest digest);
   };
+  // Of a worker that is lost, so that an old report cannot bring it back from the dead.
+  struct LastWord {
+    Digest process = 0;
+    Index number = 0;
+  };
   struct Contact {
     Digest process = 0;
     Index number = 0;  // of its latest report
@@ -62,6 +67,7 @@ class Dispatcher {
   Cluster& cluster_;
   TreeShape shape_;
   std::unordered_map<NodeName, Contact> contacts_;
+  std::map<NodeName, LastWord> last_words_;
   std::map<NodeName, Feed> feeds_;  // of the workers that talk to the leader directly
   std::set<NodeName> to_feed_;      // those that may have a bulletin coming
   std::map<JobId, Publication> publications_;
