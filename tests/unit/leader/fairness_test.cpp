@@ -1,5 +1,6 @@
 // What one user, or one coordinator's misfortune, must not do to the others.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "leader/world.hpp"
 
@@ -48,6 +49,46 @@ TEST(Growth, AWorkerThatReturnsGoesToTheJobThatLostItAndNotToOneThatWasResized) 
   world.machines.start(lost);
   world.run_for(200);
   EXPECT_EQ(world.status(loser)["workers"], 2);
+}
+
+// Expected to fail. A job that has lost one worker may take any number.
+TEST(Growth, KnownIssueAResizedJobThatLostAWorkerLeavesAnothersAlone) {
+  World world(4, 1);
+  Case settings = small_case(2, 1'000'000);
+  settings.resources.min_workers = 1;
+  const std::array jobs{world.submit(settings), world.submit(settings, "bo")};
+  world.run_for(10);
+  std::vector<Machine*> lost;
+  lost.reserve(jobs.size());
+  for (const JobId& job : jobs)
+    lost.push_back(&world.machines.all.at(world.status(job)["nodes"][1]));
+  world.ask("resize", jobs[0], {{"workers", 3}});
+  for (Machine* const machine : lost) world.crash(*machine);
+  world.run_for(40);
+  for (Machine* const machine : lost) world.machines.start(*machine);
+  world.run_for(200);
+  const Index workers = world.status(jobs[1])["workers"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(workers, 2), "workers");
+}
+
+// Expected to fail. The worker is held for the large job, which would grow only by two.
+TEST(Growth, KnownIssueNoWorkerIdlesForAJobThatCannotUseIt) {
+  World world(15, 1);
+  Case settings = small_case(14, 1'000'000);
+  settings.resources.min_workers = 1;
+  const JobId large = world.submit(settings);
+  settings.resources.workers = 1;
+  const JobId small = world.submit(settings);
+  world.run_for(10);
+  const Json crew = world.status(large)["nodes"];
+  for (const Index n : {12, 13}) world.crash(world.machines.all.at(crew[n]));
+  world.run_for(60);
+  world.machines.add();
+  world.ask("resize", small, {{"workers", 2}});
+  world.run_for(200);
+  const Index workers =
+      world.status(small)["workers"].get<Index>() + world.status(large)["workers"].get<Index>();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(workers, 14), "workers");
 }
 
 TEST(Clock, PuttingItBackKeepsTheOrderOfTheQueue) {

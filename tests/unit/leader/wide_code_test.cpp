@@ -262,6 +262,56 @@ TEST(WideCode, ADrainCodesNothingAnewForASecondRackOnDisksThatAreHalfFull) {
   EXPECT_EQ(run.protection()["racks"], 2);
 }
 
+TEST(WideCode, ASaveThatSurvivesTwoRacksStaysWhileTheWorkerThatTheyHangOnIsDrained) {
+  for (const bool is_full : {false, true}) {
+    WideJob run(25, 4, kEndless, 5);
+    const auto fallbacks = [&] { return progress_of(run.world.store, run.job)->fallbacks; };
+    if (is_full)
+      run.world.machine(24).full_until = 1e9;
+    else
+      run.world.ask("pause", run.job);
+    run.world.run_for(20);
+    run.world.ask("drain", "w0024");
+    run.world.run_for(30);
+    run.world.ask("resume", run.job);
+    const Index saved = run.world.seen[run.job].saved_step;
+    run.world.run_for(30);
+    EXPECT_GT(run.world.seen[run.job].saved_step, saved);
+    ASSERT_EQ(fallbacks().size(), 1) << is_full;
+    EXPECT_EQ(fallbacks()[0].protection->racks, 2);
+    run.world.machine(24).full_until = 0;
+    run.world.ask("drain", "w0024", {{"undo", true}});
+    run.world.run_until([&] { return fallbacks().empty(); }, 120);
+    EXPECT_EQ(run.protection()["racks"], 2);
+  }
+}
+
+// Expected to fail. Small racks take more fragments for a second rack, whatever room they have.
+TEST(WideCode, KnownIssueSmallRacksHoldAboutTheirShare) {
+  std::vector<StorageNode> nodes;
+  std::vector<NodeName> owners;
+  for (const char rack : std::string("aaaaaaabbbbbbbccddeeff"))
+    nodes.push_back({owners.emplace_back(fmt::format("w{}", nodes.size())), {rack}});
+  std::map<NodeName, Index> held;
+  Index most = 0;
+  for (const Placement& placement : place_shards(owners, nodes, {}, 0))
+    for (const NodeName& holder : placement.holders) most = std::max(most, ++held[holder]);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most, kNarrowCode.fragments() * 3 / 2), "most");
+}
+
+// Expected to fail. Only a majority of the disks is asked for room.
+TEST(WideCode, KnownIssueNothingIsCodedAnewOntoTheDisksThatAreHalfFull) {
+  WideJob run(24, 4);
+  for (Index n = 0; n < 9; ++n) {
+    Machine& machine = run.world.machine(n);
+    machine.stored_bytes = machine.foreign_bytes = machine.info.disk_bytes / 5 * 3;
+  }
+  run.stop({20, 24});
+  run.world.run_for(60);
+  const Index fragments = run.manifest().shards[0].placement.data_fragments;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fragments, kWideCode.data), "fragments");
+}
+
 // Expected to fail. New saves are asked only for what the workers that stay could give.
 TEST(WideCode, KnownIssueAJobThatGoesOnAfterADrainKeepsItsSecondRack) {
   WideJob run(25, 4, 10, 5);

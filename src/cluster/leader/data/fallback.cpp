@@ -17,12 +17,15 @@ constexpr double kLongestCrampedSeconds = 600;
 constexpr double kJustStoredSeconds = 2;  // longer than the time between two rounds
 
 // A worker that is being drained still counts for a job whose last save it holds, while it is up.
+// For racks beyond the first, it counts for every job.
 Protection best_for(const Cluster& cluster, const Job& job) {
   const Dataset* const last = dataset_of(cluster, job, job.progress().last_save());
-  return best_protection(nodes_where(cluster, [&](const Worker& worker) {
+  Protection best = best_protection(nodes_where(cluster, [&](const Worker& worker) {
     return !worker.record.drained ||
            (!worker.record.down && last != nullptr && !shards_on(*last, worker.name()).empty());
   }));
+  if (best.racks > 0) best.racks = std::max(best.racks, asked_despite_drains(cluster).racks);
+  return best;
 }
 
 // Weighs a job's fallbacks against what follows them.
