@@ -196,7 +196,8 @@ TEST(LocalAverages, AllowForTheSlowWanderingOfTheFlowAlongZ) {
   const double least = planes.convergence().wandering.shifts_of_velocity(
       -0.1, {values(planes, "u_mean")[15], 0})[1][1];
   EXPECT_GT(least, 0.001);
-  EXPECT_GE(planes.find("moments/w_mean")->errors[15], least);
+  // The floor is a difference of two means, so it is rounded.
+  EXPECT_GE(planes.find("moments/w_mean")->errors[15], least * (1 - 1e-12));
   LocalAverage local(settings, 0, ObservedSummary::decoded(save.observers).windows,
                      planes.convergence());
   local.read(*save.arrays, [&](const LocalPart& part) {
