@@ -112,6 +112,7 @@ def test_all_rows_of_a_block_have_names_or_none(tmp_path):
                 statistics={"start_time": 0.0, "every_steps": 1})
     table, page = tmp_path / "table.csv", tmp_path / "page.html"
     for rows in (['"1"|5|3|4.81|1', '"2"|15||10.9|1', '"3"|30|5|13.4|'],
+                 ['"1"|5||4.81|1', '"2"|15||10.9|1', '"3"|30||13.4|1'],
                  ['"5"|3|4.81|1', '"15"|7|10.9||1', '"30"|5|13.4|1|']):
         table.write_text("\n".join(['"y_plus"|"uu"|"u_mean"|"vv"', *rows]).replace("|", "\t"))
         millrace("compare", tmp_path / "flow", table, "--out", page)

@@ -109,10 +109,13 @@ struct Heading {
   std::optional<bool> has_row_names;  // once it is chosen; the first row decides for all
 
   std::optional<Fields> split(std::string_view row) const {
-    if (has_row_names) return *has_row_names ? values_after_name(row) : plain_values(row);
-    if (std::optional<Fields> values = plain_values(row)) return values;
+    if (has_row_names)
+      return *has_row_names ? values_after_name(row, separators) : plain_values(row);
+    // Taken for blanks, a numbered row's tabs would lose a gap, and its number make up the count.
+    const bool is_numbered = values_after_name(row, "\t") && number_in(fields_of(row, "\t")[0]);
+    if (std::optional<Fields> values = plain_values(row); values && !is_numbered) return values;
     // In a first row that ends with a separator, the name may be a value.
-    const std::optional<Fields> values = values_after_name(row);
+    const std::optional<Fields> values = values_after_name(row, separators);
     return values && values->back().empty() ? std::nullopt : values;
   }
 
@@ -125,8 +128,8 @@ struct Heading {
   }
 
   // R puts each row's name first, in quotes, and gives that column no heading. It quotes no number.
-  std::optional<Fields> values_after_name(std::string_view row) const {
-    const Fields fields = fields_of(row, separators);
+  std::optional<Fields> values_after_name(std::string_view row, std::string_view between) const {
+    const Fields fields = fields_of(row, between);
     if (!row.starts_with('"') || fields.size() != names.size() + 1) return std::nullopt;
     Fields values(fields.begin() + 1, fields.end());
     const auto is_quoted_number = [&](std::string_view value) {
@@ -174,7 +177,7 @@ Heading heading_for(std::string_view row, const std::vector<Heading>& headings, 
                                   [&](const Heading& each) { return each.split(row).has_value(); });
   if (found == headings.rend()) refuse_unnamed(row, path);
   Heading heading = *found;
-  heading.has_row_names = !heading.plain_values(row);
+  heading.has_row_names = heading.split(row) != heading.plain_values(row);
   std::vector<ColumnName>& columns = heading.columns;
   for (const std::string_view name : heading.names)
     columns.push_back(column_headed(name, path.filename().string()).value_or(ColumnName{}));
