@@ -169,11 +169,14 @@ def test_sigterm_gives_a_pack_of_every_step_by_parts(allocation, case, tmp_path,
     wait_until(lambda: not list(tmp_path.glob("scratch/*/millrace-*")), 30)
     if whom != "the script":
         return
-    end = len(read_rows(out / "results")) + 3000
+    end, packed_by = len(read_rows(out / "results")) + 3000, time.time()
     absent = json.loads(next(out.glob("cluster-*/cluster.json")).read_text())["coordinators"][1]
     script = allocation(case(), out, "2h", "--steps", str(end), ABSENT=absent["api"])
     assert status_of(script) == 0
-    assert read_summary(out / "results")["history"][-1]["from_step"] >= end - 3000
+    # It may step before it is extended, which then takes another attempt.
+    history = read_summary(out / "results")["history"]
+    since = [attempt["from_step"] for attempt in history if attempt["date"] > packed_by]
+    assert since[0] == min(since) == end - 3000
     moved = dict(line.split() for line in parts_moved(tmp_path, "unpack"))
     assert len(moved) == 3 and "1" not in moved.values()
 
