@@ -205,6 +205,28 @@ def test_a_doubted_disk_does_not_overwrite_backups_from_its_doubt_that_have_gone
         assert cluster.watch(job) == rows
 
 
+def restore_all_but_the_third(nodes, case, tmp_path, stop=Nodes.kill):
+    """Gives a job that has run since, and its rows."""
+    *pair, third = nodes.coordinators
+    restored = [*pair, *nodes.workers]
+    wait_until_all_pass(nodes, "vouched_age", 0)
+    nodes.kill(*restored, third)
+    for name in restored:
+        shutil.copytree(nodes.data(name), tmp_path / name)
+    nodes.start(*restored, third)
+    wait_until_all_pass(nodes, "vouched_age", 6)
+    nodes.freeze(*restored, third)
+    stop(nodes, third)
+    nodes.kill(*restored)
+    for name in restored:
+        nodes.put_back(name, tmp_path / name)
+    nodes.start(*restored)
+    job = nodes.cluster.submit(case())
+    rows = nodes.cluster.watch(job)
+    wait_until(lambda: all(record(nodes, name)["stamp"] > 0 for name in pair))
+    return job, rows
+
+
 @pytest.mark.parametrize("are_moved", [False, True])
 def test_one_that_was_off_as_the_whole_cluster_was_restored_joins_afresh(
     start_cluster, case, tmp_path, are_moved
@@ -212,20 +234,7 @@ def test_one_that_was_off_as_the_whole_cluster_was_restored_joins_afresh(
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:
         *pair, third = nodes.coordinators
-        restored = [*pair, *nodes.workers]
-        wait_until_all_pass(nodes, "vouched_age", 0)
-        nodes.kill(*restored, third)
-        for name in restored:
-            shutil.copytree(nodes.data(name), tmp_path / name)
-        nodes.start(*restored, third)
-        wait_until_all_pass(nodes, "vouched_age", 6)
-        nodes.kill(*restored, third)
-        for name in restored:
-            nodes.put_back(name, tmp_path / name)
-        nodes.start(*restored)
-        job = cluster.submit(case())
-        rows = cluster.watch(job)
-        wait_until(lambda: all(record(nodes, name)["stamp"] > 0 for name in pair))
+        job, rows = restore_all_but_the_third(nodes, case, tmp_path)
         if are_moved:
             nodes.kill(*pair)
             for name in pair:
@@ -234,6 +243,45 @@ def test_one_that_was_off_as_the_whole_cluster_was_restored_joins_afresh(
         nodes.wait_for_all()
         assert cluster.watch(job) == rows
         assert (nodes.data(third) / "set-aside").exists()
+
+
+def test_a_sole_survivor_does_not_give_way_to_one_that_missed_the_restore(
+    start_cluster, case, tmp_path
+):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        survivor, emptied, third = nodes.coordinators
+        job, rows = restore_all_but_the_third(nodes, case, tmp_path)
+        nodes.kill(survivor, emptied)
+        shutil.rmtree(nodes.data(emptied))
+        nodes.start_from_sole_survivor(survivor)
+        wait_until(lambda: list(cluster.folder.glob("nodes/*/set-aside")))
+        assert (nodes.data(third) / "set-aside").exists()
+        nodes.wait_for_all()
+        assert cluster.watch(job) == rows
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="only coordinators keep forks apart, and a running etcd speaks first")
+def test_an_etcd_that_was_frozen_during_a_restore_is_kept_out(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        first, second, third = nodes.coordinators
+        try:
+            restore_all_but_the_third(nodes, case, tmp_path, stop=Nodes.freeze)
+            nodes.kill(first)
+
+            def has_quorum():
+                return Api(cluster, second).get("/v1/health")[1]["ready"]
+
+            wait_until(lambda: not has_quorum())
+            etcds = etcds_of(nodes)
+            for pid in etcds:  # ahead of its coordinator
+                os.kill(pid, signal.SIGCONT)
+            # If the two logs meet, they make a quorum, or one of the etcds panics.
+            assert holds_for(40, lambda: not has_quorum() and etcds_of(nodes) == etcds)
+        finally:
+            nodes.kill(third)
 
 
 def test_a_sole_survivor_may_be_named_just_as_the_others_fall_silent(start_cluster, case):

@@ -229,6 +229,36 @@ def test_two_coordinators_that_are_rebuilt_with_the_dropped_key_do_not_outvote_t
         assert node["leader"] == ("node.key" not in node["note"]) == (node["name"] == survivor)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="only workers could tell it from two that were rebuilt with the old key")
+def test_a_later_key_does_not_outvote_a_cluster_that_was_restored(machines, tmp_path):
+    *pair, third = COORDINATORS
+    restored = pair + WORKERS
+    machines.crash(*restored, third)
+    for name in restored:
+        shutil.copytree(machines.root / name, tmp_path / "backup" / name)
+    machines.start(*restored, third)
+    machines.await_nodes()
+    machines.cluster.command("cluster", "rekey")
+    wait_until(lambda: machines.stage(third) == 4)
+    machines.crash(*restored, third)
+    for name in restored:
+        shutil.rmtree(machines.root / name)
+        (tmp_path / "backup" / name).rename(machines.root / name)
+    shutil.rmtree(machines.root / third / "data")
+    machines.start(*restored)
+    wait_until(lambda: machines.cluster.command("nodes", status=None).returncode == 0)
+    machines.start(third)
+
+    def blamed():
+        with contextlib.suppress(OSError):
+            answers = [Api(machines.cluster, name).get("/v1/nodes") for name in COORDINATORS]
+            return [node["name"] for status, body in answers if status == 200 for node in body
+                    if node["role"] == "coordinator" and "node.key" in node["note"]]
+
+    assert wait_until(blamed, 30) == [third]
+
+
 def test_a_worker_that_is_left_out_cannot_fetch_the_key_under_another_name(machines):
     machines.crash("c", "d")
     machines.await_nodes()

@@ -45,6 +45,17 @@ TEST(Disk, ABackupThatHasOnlyAgedDoesNotPrevailOverASurvivor) {
   EXPECT_TRUE(newer_disks({{"a", backup}, {"b", survivor}}, 2).empty());
 }
 
+TEST(Disk, OneThatARestoreLeftBehindPrevailsOnlyOverOverruledDisks) {
+  for (const Index seen : {15, 500}) {
+    const DiskRecord abandoned{.age = seen, .witnessed = {{"b", seen}}};
+    DiskRecord restored{
+        .age = 50, .doubted = true, .vouched_age = 50, .restores = {{7, {"b", 10, true}}}};
+    EXPECT_TRUE(newer_disks({{"a", abandoned}, {"b", restored}}, 2).empty());
+    restored.was_overruled = true;
+    EXPECT_EQ(newer_disks({{"a", abandoned}, {"b", restored}}, 2), std::vector<std::string>{"a"});
+  }
+}
+
 TEST(Disk, ACopyThatIsSetAsideIsAWholeDataFolderDespiteAnEarlierTry) {
   const TemporaryFolder folder;
   const Site site{.data_folder = folder.path()};

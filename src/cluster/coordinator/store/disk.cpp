@@ -127,7 +127,8 @@ void move_aside(const Site& site, const Path& etcd_data) {
 
 MILLRACE_JSON(Restore, name, age, is_vouched_for)
 MILLRACE_JSON(DiskRecord, owner, age, witnessed, workers, joining, doubted, doubt, spells,
-              shared_doubts, vouched_age, stamp, witnessed_vouched, upgraded_age, heir, restores)
+              shared_doubts, vouched_age, stamp, witnessed_vouched, upgraded_age, heir, restores,
+              was_overruled)
 
 std::optional<DiskRecord> read_disk_record(const Site& site) {
   const Path file = record_file(site);
@@ -206,8 +207,9 @@ std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& di
     DiskAges seen = disks.at(name).witnessed_vouched;
     seen.merge(DiskAges(disks.at(name).witnessed));
     if (std::ranges::all_of(disks, [&](const auto& other) {
-          return !other.second.doubted || seen[other.first] + kAgeLag >= other.second.vouched_age ||
-                 has_left_behind(other.second, *disks.find(name));
+          if (!other.second.doubted) return true;
+          if (has_left_behind(other.second, *disks.find(name))) return other.second.was_overruled;
+          return seen[other.first] + kAgeLag >= other.second.vouched_age;
         }))
       return {name};
   }

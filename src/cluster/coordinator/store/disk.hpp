@@ -40,6 +40,7 @@ struct DiskRecord {
   Index upgraded_age = 0;      // at which a release that lacks the former last wrote it
   std::string heir;            // as in moves.hpp, until it has begun to join that one
   std::map<Index, Restore> restores;  // that it has met, by the spells that they began
+  bool was_overruled = false;         // its present doubt began with the workers, not a survivor
   bool operator==(const DiskRecord&) const = default;
 };
 
@@ -60,8 +61,8 @@ void remove_stamps_but(const Site& site, Index kept);
 
 // Doubted disks go on ageing, so ages alone would take the newer folders for old ones when they are
 // put back. Of `disks`, by name, these are the ones that the doubted must give way to: a majority,
-// or else one that has seen all that was ever vouched for on the doubted, or more than the backups
-// that they come from. Empty if there are none.
+// or else one that has seen all that was ever vouched for on the doubted. Ages say nothing of one
+// that their restore has left behind, which counts if they were overruled. Empty if there are none.
 std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& disks,
                                      Index majority);
 

@@ -35,6 +35,7 @@ void begin_spell(DiskRecord& record) {
 }
 
 void begin_first_spell(DiskRecord& record) {
+  record.was_overruled = false;
   record.spells.clear();
   record.shared_doubts.clear();
   begin_spell(record);
@@ -45,7 +46,9 @@ void note_quorum(DiskRecord& record, const Disks& others) {
   for (const auto& [name, other] : others) {
     record.spells.insert(other.spells.begin(), other.spells.end());
     if (record.doubted && other.doubt != 0) record.shared_doubts[name] = other.doubt;
+    record.was_overruled |= other.was_overruled;
   }
+  record.was_overruled &= record.doubted;
   forget_oldest_spells(record);
 }
 

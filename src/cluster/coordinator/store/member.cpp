@@ -41,7 +41,8 @@ Disks disks_after_verdicts(const Peers& peers) {
   Disks disks = stored;
   for (const auto& [name, greeting] : greetings) {
     if (!greeting.sole_survivor && has_missed_verdict(name, stored)) disks[name].doubted = false;
-    if (greeting.is_copy && is_outdated(name, stored)) disks[name].doubted = true;
+    if (greeting.is_copy && is_outdated(name, stored))
+      disks[name].doubted = disks[name].was_overruled = true;
   }
   return disks;
 }

@@ -324,7 +324,7 @@ void Peers::start_beside_others() {
 
 void Peers::lift_doubt() {
   DiskRecord record = own().disk;
-  record.doubted = false;
+  record.doubted = record.was_overruled = false;
   record.shared_doubts.clear();
   store(std::move(record));
 }
@@ -347,6 +347,7 @@ void Peers::follow_verdict() {
   record.doubted = self.refuted.value_or(record.doubted);
   for (const auto& [name, other] : answering())
     if (other.ready) record.doubted = other.refuted.value_or(record.doubted);
+  if (record.doubted && !self.disk.doubted && !self.sole_survivor) record.was_overruled = true;
   if (!site_.alone() && record.doubt == 0) begin_spell(record);  // of a new cluster
   note_quorum(record, disks_in_quorum());
   if (!self.unvouched && !record.doubted) vouch_for_restore(record, site_.own.name);
