@@ -195,8 +195,12 @@ def test_a_doubted_disk_does_not_overwrite_backups_from_its_doubt_that_have_gone
         wait_until(lambda: not any(record(nodes, name)["doubted"] for name in pair))
         nodes.kill(pair[0])
         wait_until(lambda: "no quorum" in str(nodes.answers()))
+        log = cluster.folder / "logs" / f"{third}.log"
+        logged = len(log.read_text())
         nodes.start(third)
-        wait_until(lambda: f"newer records of {pair[1]}" in str(nodes.answers()), timeout=20)
+        # The latter if that backup was made before it had noted how far the third was vouched for.
+        reasons = f"newer records of {pair[1]}", "have gone different ways"
+        wait_until(lambda: any(reason in log.read_text()[logged:] for reason in reasons), 20)
         nodes.kill(third)
         nodes.start(pair[0])
         assert cluster.watch(job) == rows
