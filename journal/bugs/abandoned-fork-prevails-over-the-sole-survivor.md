@@ -11,6 +11,7 @@ that had run for longer would have prevailed even without that rule.
 
 **Fix.** `disk.json` notes whether a doubt began with the workers' verdict. Only then does a disk that was left behind prevail, whatever the ages.
 A survivor that workers then refute does not count, since it may lack only its own history's last commits.
+The first try still let the abandoned disk and the survivor count as a majority against the emptied one.
 
 **Test.** `test_a_sole_survivor_does_not_give_way_to_one_that_missed_the_restore`, and `Disk.OneThatARestoreLeftBehindPrevailsOnlyOverOverruledDisks`.
 

@@ -249,13 +249,17 @@ def test_one_that_was_off_as_the_whole_cluster_was_restored_joins_afresh(
         assert (nodes.data(third) / "set-aside").exists()
 
 
+@pytest.mark.parametrize("has_run_longer", [False, True])
 def test_a_sole_survivor_does_not_give_way_to_one_that_missed_the_restore(
-    start_cluster, case, tmp_path
+    start_cluster, case, tmp_path, has_run_longer
 ):
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:
         survivor, emptied, third = nodes.coordinators
         job, rows = restore_all_but_the_third(nodes, case, tmp_path)
+        if has_run_longer:
+            seen = record(nodes, third)["witnessed"][survivor]
+            wait_until(lambda: record(nodes, survivor)["vouched_age"] > seen + 3)
         nodes.kill(survivor, emptied)
         shutil.rmtree(nodes.data(emptied))
         nodes.start_from_sole_survivor(survivor)

@@ -56,6 +56,14 @@ TEST(Disk, OneThatARestoreLeftBehindPrevailsOnlyOverOverruledDisks) {
   }
 }
 
+TEST(Disk, NorDoesItMakeAMajorityWithASurvivorThatHasCalledAnEmptyOne) {
+  const DiskRecord abandoned{.age = 15, .witnessed = {{"b", 15}}};
+  const DiskRecord survivor{.age = 50, .vouched_age = 50, .restores = {{7, {"b", 10, true}}}};
+  const DiskRecord called{.age = 1000, .doubted = true, .restores = survivor.restores};
+  EXPECT_EQ(newer_disks({{"a", abandoned}, {"b", survivor}, {"c", called}}, 2),
+            std::vector<std::string>{"b"});
+}
+
 TEST(Disk, ACopyThatIsSetAsideIsAWholeDataFolderDespiteAnEarlierTry) {
   const TemporaryFolder folder;
   const Site site{.data_folder = folder.path()};

@@ -195,6 +195,14 @@ std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& di
   for (const auto& [name, disk] : disks)
     if (!disk.doubted && !disk.joining && disk.age > 0 && disk.age >= known[name])
       names.push_back(name);
+  const auto is_abandoned = [&](const std::string& name) {
+    return std::ranges::any_of(disks, [&](const auto& other) {
+      return other.second.doubted && !other.second.was_overruled &&
+             has_left_behind(other.second, *disks.find(name));
+    });
+  };
+  // A majority of them would start their etcds anyway, and those must not meet the doubted.
+  if (std::ranges::count_if(names, is_abandoned) < majority) std::erase_if(names, is_abandoned);
   if (std::ssize(names) >= majority) return names;
   // One that was down while another went on has seen less.
   std::ranges::stable_sort(names, std::greater(), [&](const std::string& name) {
@@ -207,9 +215,8 @@ std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& di
     DiskAges seen = disks.at(name).witnessed_vouched;
     seen.merge(DiskAges(disks.at(name).witnessed));
     if (std::ranges::all_of(disks, [&](const auto& other) {
-          if (!other.second.doubted) return true;
-          if (has_left_behind(other.second, *disks.find(name))) return other.second.was_overruled;
-          return seen[other.first] + kAgeLag >= other.second.vouched_age;
+          return !other.second.doubted || seen[other.first] + kAgeLag >= other.second.vouched_age ||
+                 has_left_behind(other.second, *disks.find(name));
         }))
       return {name};
   }
