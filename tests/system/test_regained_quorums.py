@@ -263,8 +263,8 @@ def test_a_sole_survivor_does_not_give_way_to_one_that_missed_the_restore(
         nodes.kill(survivor, emptied)
         shutil.rmtree(nodes.data(emptied))
         nodes.start_from_sole_survivor(survivor)
-        wait_until(lambda: list(cluster.folder.glob("nodes/*/set-aside")))
-        assert (nodes.data(third) / "set-aside").exists()
+        assert wait_until(lambda: [name for name in (survivor, third)
+                                   if (nodes.data(name) / "set-aside").exists()]) == [third]
         nodes.wait_for_all()
         assert cluster.watch(job) == rows
 
