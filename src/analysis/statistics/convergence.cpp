@@ -34,6 +34,9 @@ constexpr double kTurnoversOfPlumes = 0.3;
 // Shear alone gives a mean square of v of about half the wall stress. Convection's rolls followed a
 // shear at up to twice that stress, and at five times they turned as they pleased.
 constexpr double kStirOfFreeRolls = 3;
+// This many times the plumes' speed is nearly that of free fall. A greater v is not their work, but
+// that of a shear whose stress trees or turbines take from the wall.
+constexpr double kMostStirOfPlumes = 3;
 
 // A shorter run is all start, and has nothing better to average.
 constexpr double kFewestTurnoversToCut = 2;
@@ -308,8 +311,9 @@ class Judge {
   }
 
   bool has_free_rolls() const {
-    return !sheared_ || (course_.vv.mean(kept_) > kStirOfFreeRolls * stress_.mean(kept_) &&
-                         speed_of_plumes() > 0);
+    const double vv = course_.vv.mean(kept_);
+    return !sheared_ || (vv > kStirOfFreeRolls * stress_.mean(kept_) &&
+                         std::sqrt(vv) < kMostStirOfPlumes * speed_of_plumes());
   }
 
   Index count_batches() const {

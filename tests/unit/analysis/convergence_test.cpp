@@ -278,6 +278,7 @@ TEST(Convergence, ErrorsAreWithheldUnlessAShearCanLineUpTheRollsOfConvection) {
   EXPECT_FALSE(has_errors(1, 5));
   EXPECT_TRUE(has_errors(1, 2));
   EXPECT_TRUE(has_errors(-1, 5));
+  EXPECT_TRUE(has_errors(1e-6, 5));  // as over a forest, whose floor takes little of the drag
 }
 
 TEST(Convergence, StepsThatWereGivenUpAreNoTurnovers) {
