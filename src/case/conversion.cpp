@@ -216,6 +216,12 @@ void meet_place_and_walls(const Case& parent, double time, InPlane first, const 
   conversion.shift_in_z = shift_into_place(first[1], grid.lz, grid.dz(), traits.tied_in_z);
   if (!walls_oscillate_alike(parent, child)) return;
   StokesLayer before = layer_of_walls(parent, time), after = layer_of_walls(child, 0);
+  const bool is_as_long = std::abs(before.wavenumber) == std::abs(after.wavenumber);
+  // The child's layer is laid before the stored box is repeated.
+  constexpr double kRoundingOfPhase = 0.01;
+  if (is_tied && !is_as_long && grid.lx != child.grid.lx &&
+      std::abs(std::remainder(after.wavenumber * grid.lx, kFullTurn)) > kRoundingOfPhase)
+    return;
   if (is_tied || !has_wall_wave(parent)) return exchange_layers(before, after, child, conversion);
   // A sine that runs the other way, or has the other sign, is the same half a wave further on.
   const bool opposed =
@@ -225,7 +231,6 @@ void meet_place_and_walls(const Case& parent, double time, InPlane first, const 
       before.wavenumber, conversion.shift);
   // The layer that has been moved may still not be the child's, which must fit the stored box.
   const double factor = conversion.factor * child.initial.scale.value_or(1);
-  const bool is_as_long = std::abs(before.wavenumber) == std::abs(after.wavenumber);
   const bool is_as_strong = std::abs(factor * before.amplitude) == std::abs(after.amplitude) &&
                             before.frequency_over_viscosity == after.frequency_over_viscosity;
   if (is_as_long ? is_as_strong : grid.lx != child.grid.lx) return;

@@ -34,7 +34,7 @@ constexpr std::array kReTauOfBursts{550.0, 1000.0};
 constexpr std::array kWidthOfBursts{0.3, 0.6};
 constexpr double kShareInBursts = 0.7;
 constexpr double kShareInSyntheticStart = 0.39;
-constexpr double kTimeOfSyntheticStart = 2;
+constexpr double kTimeOfSyntheticStart = 2;  // in bulk units
 
 bool stays_laminar(const Case& settings) {
   const FlowSettings& flow = settings.flow;
@@ -136,7 +136,8 @@ double share_left_by_bursts(const Case& settings) {
   const auto part_of = [](double value, std::array<double, 2> range) {
     return std::clamp((value - range[0]) / (range[1] - range[0]), 0.0, 1.0);
   };
-  const double time = expected_steps(settings) * expected_dt(settings);
+  const double time =
+      expected_steps(settings) * expected_dt(settings) * std::abs(stirring_speed(settings));
   const double of_start = settings.initial.kind == StartKind::synthetic
                               ? kTimeOfSyntheticStart / std::max(time, kTimeOfSyntheticStart)
                               : 0;

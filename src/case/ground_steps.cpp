@@ -1,9 +1,10 @@
 #include "case/ground_steps.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 
-#include "base/error.hpp"
 #include "case/drives.hpp"
 #include "case/relief.hpp"
 #include "case/scales.hpp"
@@ -135,23 +136,24 @@ double rate_for_jolts(const Case& settings, double time, double friction_velocit
   return jolts.rate();
 }
 
-void require_no_jolt_lost_in_rounding(const Case& settings) {
+std::optional<std::string> jolt_lost_in_rounding(const Case& settings) {
   const auto& table = drives_of(settings).along_x;
   if (settings.solver.precision != Precision::mixed || settings.time.dt || !table ||
       !settings.flow.bulk_velocity || !stands_in_the_way(settings))
-    return;
+    return std::nullopt;
   const double steepest = kMostUnforeseen * greatest_friction_velocity(settings) *
                           std::max(table->greatest(), -table->least()) / kShortestWayInFloat;
   const std::vector<Polyline::Point>& points = table->points();
   for (std::size_t n = 1; n < points.size(); ++n)
     if (const double change = std::abs(points[n][1] - points[n - 1][1]);
         change > steepest * (points[n][0] - points[n - 1][0]))
-      fail<BadInput>(
+      return fmt::format(
           "flow.bulk_velocity changes so fast at time {} that, over solid ground, rounding would "
           "spoil "
           "the drag. Spread that change over {:.2g} time units, or use solver.precision = "
           "\"double\"",
           points[n - 1][0], 1.1 * change / steepest);
+  return std::nullopt;
 }
 
 }  // namespace millrace::inline cases

@@ -19,8 +19,8 @@ double rate_for_seepage(double seepage, double friction_velocity);
 // stand in the flow's way.
 double rate_for_jolts(const Case& settings, double time, double friction_velocity);
 
-// A row's drive and drag hold the velocity's rounding over the step. So this throws BadInput if, in
+// A row's drive and drag hold the velocity's rounding over the step. So this gives a refusal if, in
 // mixed precision, the flow rate changes so fast that its steps would show mostly that.
-void require_no_jolt_lost_in_rounding(const Case& settings);
+std::optional<std::string> jolt_lost_in_rounding(const Case& settings);
 
 }  // namespace millrace::inline cases

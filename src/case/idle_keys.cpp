@@ -73,7 +73,7 @@ std::vector<std::string> late_table_warnings(const Case& settings) {
 
 void require_no_idle_keys(const Case& settings) {
   require_no_thin_fence(settings);
-  require_no_jolt_lost_in_rounding(settings);
+  if (const auto refusal = jolt_lost_in_rounding(settings)) fail<BadInput>("{}", *refusal);
   require_tables_in_job_time(settings);
   if (settings.own.of<terms::Turbines::Settings>().overrun_box)
     fail<BadInput>(

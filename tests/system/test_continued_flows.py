@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from cluster import Cluster, millrace, read_rows, write_case
+from foreign_fields import final_field
 from test_maps import write
 from test_starts import ONE_STEP
 
@@ -389,6 +390,64 @@ def test_a_branch_is_judged_by_the_way_that_its_parent_flows_in_the_end(cluster,
     assert "turn_round" in str(cluster.wait_for(against, "failed"))
     cluster.wait_for(cluster.submit(tables(-1.0, initial=start)))
     assert "turn_round" in cluster.command("submit", tables(1.0, initial=start), status=2).stderr
+
+
+def test_a_branch_of_an_early_step_is_not_judged_by_its_parents_end(cluster, case):
+    grid, flow = GRID | {"cells": [8, 24, 8]}, LAMINAR["flow"]
+    parent = cluster.submit(case(grid=grid, time=SOME_STEPS, output={"snapshot_times": [0.1]},
+                                 flow=flow | {"bulk_velocity": [[0.2, 1.0], [0.4, -1.0]]}))
+    cluster.wait_for(parent)
+    start = {"kind": "job", "job": parent, "step": 5}
+    child = case(grid=grid, flow=flow, time=ONE_STEP, initial=start)
+    cluster.wait_for(cluster.submit(child, "--after", parent))
+
+
+def over_a_wave(wavenumber, **more):
+    """The box holds one wave."""
+    grid = GRID | {"size": [2 * np.pi / abs(wavenumber), 2.0, 1.0], "cells": [32, 24, 4]}
+    return LAMINAR | oscillating(period=2.0, wavenumber=wavenumber) | {"grid": grid} | more
+
+
+FROM_PARENT = {"initial": {"kind": "file", "path": "parent/final.h5"}, "time": ONE_STEP}
+
+
+def test_half_a_wave_is_not_laid_in_a_box_that_is_then_repeated(tmp_path):
+    forces = [{"path": write(tmp_path / "a.h5", force_x=1e-9 * np.eye(4, 32))}]
+    final_field(tmp_path / "parent", **over_a_wave(1.0, forces=forces, time={"end_time": 4.6}))
+    child = final_field(tmp_path / "child", **over_a_wave(0.5, forces=forces, **FROM_PARENT))
+    assert np.abs(child["w"].mean((1, 2))).max() < 1e-3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the parent's layer is only moved")
+@pytest.mark.parametrize("wavenumber", [-1.0, 0.5])
+def test_a_branch_has_the_layer_of_a_reversed_or_longer_wave(tmp_path, wavenumber):
+    final_field(tmp_path / "parent", **over_a_wave(1.0, time={"end_time": 12.6}))
+    settled = final_field(tmp_path / "settled", **over_a_wave(wavenumber, time={"end_time": 12.0}))
+    child = final_field(tmp_path / "child", **over_a_wave(wavenumber, **FROM_PARENT))
+    wanted, found = (field["w"][:, 0] @ np.exp(1j * wavenumber * field["x"]) / 16
+                     for field in (settled, child))
+    assert np.abs(found - wanted).max() < 0.02
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the field is moved onto the wave")
+def test_a_puff_that_is_added_over_a_wall_wave_lies_where_its_x_says(tmp_path):
+    final_field(tmp_path / "parent", **over_a_wave(1.0, time={"end_time": 4.9}))
+    with h5py.File(tmp_path / "parent/final.h5", "a") as file:
+        file["c"] = 2 + np.cos(file["x"][:] - 1) + 0 * file["u"][:]
+    child = final_field(tmp_path / "child",
+                        **over_a_wave(1.0, scalars=[{"name": "c"}], **FROM_PARENT))
+    assert place_of(child["c"][12, 0], child["x"], 2 * np.pi) == pytest.approx(1, abs=0.11)
+
+
+def test_a_plan_offers_no_mixed_precision_for_a_jump_that_it_cannot_serve(case):
+    def plan(duration):
+        return millrace("plan", case(
+            grid={"size": [3.0, 1.0, 1.5], "cells": [48, 16, 24]}, walls={"top": "free-slip"},
+            surface={"shape": "cubes", "height": 0.25, "spacing": 1.5}, time={"end_time": 8.0},
+            flow={"viscosity": 2e-3, "bulk_velocity": [[5.0, 1.0], [5 + duration, 2.0]]})).stdout
+
+    assert "not possible" not in plan(1.0)
+    assert "not possible" in plan(0.001)
 
 
 @pytest.mark.xfail(strict=True, reason="nothing tells that a plain channel's field was edited")

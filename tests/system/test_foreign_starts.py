@@ -399,6 +399,18 @@ def test_a_field_in_a_slow_frame_is_refused(start, tmp_path, name, frame, cells)
     assert not frame or f"the mean of {name} misses the walls' velocity" in said
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="it is taken for a profile that was written by hand")
+def test_a_frame_that_is_slower_than_the_cross_flow_is_refused(start, tmp_path):
+    faces = np.tanh(1.5 * np.linspace(-1, 1, 33)) / np.tanh(1.5)
+    mean = 1.5 * (1 - ((faces[1:] + faces[:-1]) / 2)**2)
+    u = np.tile(mean[:, None, None], (1, 8, 8))
+    write_field(tmp_path / "start", {"u": u, "v": np.zeros((33, 8, 8)), "w": 0.1 * u - 0.05})
+    said = start(2, grid={"size": [2.0, 2.0, 1.0], "cells": [8, 32, 8], "stretch": 1.5},
+                 flow={"re_bulk": 200})
+    assert "the mean of w misses the walls' velocity" in said
+
+
 @pytest.mark.parametrize("shape, frame, status", [
     (lambda height: height**(1 / 7), 0, 0), (lambda height: height**0.1, 0, 0),
     (lambda height: np.log(height / 1e-5), 0, 0),

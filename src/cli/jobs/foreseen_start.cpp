@@ -25,8 +25,9 @@ StartReport foresee_branch(const Case& parent, const Case& child) {
       share_pulsation(parent, child)
           ? conversion_between(without_pulsation(parent), time, 0, without_pulsation(child))
           : conversion_between(parent, time, 0, child);
-  // The time of a last step is not known ahead.
-  if (time_in_parent(child) || !parent.time.steps || !factor_depends_on_time(parent, child))
+  // The time of a step is not known ahead.
+  const bool is_at_a_step = child.initial.step || parent.time.steps;
+  if (time_in_parent(child) || !is_at_a_step || !factor_depends_on_time(parent, child))
     require_stated_turn(conversion, child);
   conversion.shift = 0;
   conversion.stokes_layers.clear();

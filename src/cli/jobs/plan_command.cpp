@@ -1,6 +1,7 @@
 #include "base/json.hpp"
 #include "case/case_file.hpp"
 #include "case/expected_dt.hpp"
+#include "case/ground_steps.hpp"
 #include "case/idle_keys.hpp"
 #include "case/precision.hpp"
 #include "case/row.hpp"
@@ -50,7 +51,7 @@ Json seconds_by_precision(Case settings, Index workers, const MachineFigures& ma
   for (const Precision precision : {Precision::full, Precision::mixed}) {
     settings.solver.precision = precision;
     Json& own = seconds[Json(precision).get<std::string>()];
-    if (!obstacle_to_precision(settings))
+    if (!obstacle_to_precision(settings) && !jolt_lost_in_rounding(settings))
       own = planned_steps(settings) * cost_of(settings, workers, machine).second.seconds_per_step;
   }
   return seconds;

@@ -52,6 +52,12 @@ TEST(ExpectedDt, BurstsAtTheWallsShortenItInAWideBoxAtAHighReynoldsNumber) {
   )";
   EXPECT_NEAR(planned(start1000 + "time.end_time = 2"), 0.0047, 0.0008);
   EXPECT_NEAR(planned(start1000 + "time.end_time = 16"), 0.0070, 0.001);
+  EXPECT_NEAR(20 * planned(R"(
+    grid = { size = [1.2, 1, 0.602], cells = [144, 128, 160], stretch = 2.8 }
+    walls.top = "free-slip"
+    flow = { viscosity = 0.001, bulk_velocity = 20 }
+    time.end_time = 0.8)"),
+              planned(start1000 + "time.end_time = 16"), 1e-5);
   EXPECT_EQ(planned(start1000 + "time = { steps = 9, dt = 0.01 }"), 0.01);
   EXPECT_NEAR(planned(R"(
     grid = { size = [1.25, 2, 0.49], cells = [80, 192, 56], stretch = "natural" }

@@ -271,6 +271,12 @@ TEST(Ground, AFenceOnAFootingIsRefusedButNotARidge) {
   EXPECT_NO_THROW(check({0.45, 0.3, 0.15}));
 }
 
+TEST(Ground, KnownIssueAFenceOnATallFootingIsRefused) {
+  const auto height = [](double, double i) { return i == 5 ? 0.4 : i == 4 || i == 6 ? 0.18 : 0; };
+  const Case settings = open_channel_over(map_of(12, 24, height), "re_bulk = 200");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(require_no_idle_keys(settings), BadInput), "throws nothing");
+}
+
 TEST(Ground, KnownIssueAPostOfOneCellStopsTheFlowUpToItsCrest) {
   const Case settings = over_a_thin_fence(2);
   require_no_idle_keys(settings);
