@@ -278,6 +278,20 @@ def test_a_scalars_variance_is_as_unsure_as_the_square_of_its_mean(start_cluster
                for begin in range(1200, 2801 - length, 100))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="its floor is relative to a mean that is only noise")
+def test_a_source_without_a_mean_leaves_the_variance_a_small_error(case, tmp_path):
+    with h5py.File(tmp_path / "source.h5", "w") as file:
+        file["source"] = 0.01 * np.cos((np.arange(16) + 0.5) * np.pi / 8)[:, None]
+    millrace("run", case(
+        **SMALL, flow={"re_bulk": 2200}, solver={"precision": "mixed"}, time={"end_time": 600.0},
+        scalars=[{"name": "c", "bottom_value": 0.0, "top_value": 0.0}],
+        forces=[{"path": "source.h5"}], statistics={"start_time": 200.0}),
+        "--out", tmp_path / "out")
+    with h5py.File(tmp_path / "out/statistics.h5") as file:
+        assert np.min(file["errors/scalars/c/variance"][:] / file["scalars/c/variance"]) < 0.1
+
+
 def test_the_verdict_holds_for_the_averages_too_wherever_it_is_shown(start_cluster, case, tmp_path):
     """The planes converge by time 200, and the average cannot before it has met every phase."""
     cluster = start_cluster(workers=2)
