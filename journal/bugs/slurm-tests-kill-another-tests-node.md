@@ -2,7 +2,7 @@
 
 **Found by.** Reading, after a coordinator and its etcd had vanished without a word in one of ten runs of another test.
 
-**How it showed.** Only so, and that this was the cause is not proven.
+**How it showed.** So, and once more in CI before this fix, in a test that ran beside those of Slurm. That this was the cause is not proven.
 
 **Cause.** At its end, a test killed the group of each script that it had started, even one that had ended minutes before.
 A busy machine goes through all 32,768 process ids in less time.

@@ -51,7 +51,11 @@ class Browser:
         return self.run(script + "return item?.checkVisibility() ? item.innerText : ''", selector)
 
     def wait_for(self, words, selector="body"):
-        wait_until(lambda: words in self.text(selector), 60)
+        try:
+            wait_until(lambda: words in self.text(selector), 60)
+        except AssertionError as error:
+            error.add_note(f"{self.driver.get_log('browser')}\nThe page says: {self.text()}")
+            raise
 
     def find(self, selector):
         return self.driver.find_element("css selector", selector)

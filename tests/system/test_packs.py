@@ -82,8 +82,8 @@ def test_an_unpacked_job_goes_on_with_the_bits_of_an_unbroken_run(old, new, case
     assert results(new, moved, tmp_path / "moved") == results(old, job, tmp_path / "stayed")
     new.down()
     new.up()
-    extend(old, job, 70)
-    extend(new, moved, 70)
+    extend(old, job, 90)
+    extend(new, moved, 90)
     ended = results(new, moved, tmp_path / "ended")
     assert ended == results(old, job, tmp_path / "unbroken")
     assert sum(name.startswith("snapshots/") for name in ended) == 2

@@ -10,6 +10,7 @@ import pytest
 import cluster as driver
 from cluster import Cluster, background, millrace, read_rows, read_summary, wait_until
 from fields import energy_of
+from nodes import Nodes
 
 # Round-off becomes another flow well within these steps.
 UNSAVED = 2500
@@ -21,6 +22,11 @@ CASE = {
     "resources": {"workers": 4},
     "output": {"probes": [[1.0, 0.0, 0.5]], "probe_every_steps": 50},
 }
+
+
+def cut_power(cluster):
+    nodes = Nodes(cluster)
+    nodes.kill(*nodes.coordinators, *nodes.workers)
 
 
 @pytest.fixture
@@ -134,7 +140,7 @@ def test_another_build_goes_on_if_it_gives_the_rows_that_were_shown(
             cluster.kill(node)
         cluster.command("drain", node["name"])
     else:
-        cluster.down()
+        cut_power(cluster)
     upgrade()
     cluster.up()
     cluster.wait_for(job, lambda status: status["lineage"] == 2 + shrinks)
@@ -189,7 +195,7 @@ def test_run_says_what_would_cure_it_and_takes_a_new_realisation(
     with background("run", case(**CASE), "--out", out, "--workers", 2):
         table = out / "diagnostics.csv"
         wait_until(lambda: table.exists() and table.read_text().count("\n") > UNSAVED)
-    Cluster(out / "cluster").down()
+    cut_power(Cluster(out / "cluster"))
     upgrade()
     change_round_off()
     words = ("run", case(**CASE), "--out", out, "--workers", 1)
