@@ -127,7 +127,8 @@ void move_aside(const Site& site, const Path& etcd_data) {
 
 MILLRACE_JSON(Restore, name, age, is_vouched_for)
 MILLRACE_JSON(DiskRecord, owner, age, witnessed, workers, joining, doubted, doubt, spells,
-              shared_doubts, vouched_age, stamp, witnessed_vouched, upgraded_age, heir, restores)
+              shared_doubts, vouched_age, stamp, witnessed_vouched, upgraded_age, heir, restores,
+              was_overruled)
 
 std::optional<DiskRecord> read_disk_record(const Site& site) {
   const Path file = record_file(site);
@@ -194,6 +195,14 @@ std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& di
   for (const auto& [name, disk] : disks)
     if (!disk.doubted && !disk.joining && disk.age > 0 && disk.age >= known[name])
       names.push_back(name);
+  const auto is_abandoned = [&](const std::string& name) {
+    return std::ranges::any_of(disks, [&](const auto& other) {
+      return other.second.doubted && !other.second.was_overruled &&
+             has_left_behind(other.second, *disks.find(name));
+    });
+  };
+  // A majority of them would start their etcds anyway, and those must not meet the doubted.
+  if (std::ranges::count_if(names, is_abandoned) < majority) std::erase_if(names, is_abandoned);
   if (std::ssize(names) >= majority) return names;
   // One that was down while another went on has seen less.
   std::ranges::stable_sort(names, std::greater(), [&](const std::string& name) {
