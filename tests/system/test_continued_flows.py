@@ -383,11 +383,14 @@ def test_a_branch_is_judged_by_the_way_that_its_parent_flows_in_the_end(cluster,
     ahead = cluster.submit(tables(1.0, time={"steps": 10**9}))
     parent = cluster.submit(tables([[0.1, 1.0], [0.3, -1.0]]), "--after", ahead)
     start = {"kind": "job", "job": parent}
-    along, against = (cluster.submit(tables(rate, initial=start), "--after", parent)
-                      for rate in (-1.0, 1.0))
+    along, against, paused = (cluster.submit(tables(rate, initial=start), "--after", parent)
+                              for rate in (-1.0, 1.0, 1.0))
+    cluster.command("pause", paused)
     cluster.command("amend", ahead, "--set", "time.until_converged=0.1")
     cluster.wait_for(along)
     assert "turn_round" in str(cluster.wait_for(against, "failed"))
+    cluster.command("resume", paused)
+    assert "turn_round" in str(cluster.wait_for(paused, "failed"))
     cluster.wait_for(cluster.submit(tables(-1.0, initial=start)))
     assert "turn_round" in cluster.command("submit", tables(1.0, initial=start), status=2).stderr
 

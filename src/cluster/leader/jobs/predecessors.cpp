@@ -112,14 +112,18 @@ void release(Cluster& cluster, Job& job) {
   JobSpec spec = job.spec();
   const bool is_branch = starts_from_predecessor(spec);
   if (is_branch) start_from_parent(cluster, spec);
+  // Only now is the way known in which a changing drive has left the flow. A job that is not active
+  // cannot fail by that, so it goes on waiting until it is resumed.
+  const bool may_turn =
+      is_branch &&
+      factor_depends_on_time(cluster.jobs.at(spec.after).spec().settings, spec.settings);
+  if (may_turn && !job.life().is_active())
+    require_turn_of_branch(spec.conversion.value(), spec.settings);
   spec.after.clear();
   job.next.spec = std::make_shared<const JobSpec>(std::move(spec));
   cluster.touch(job.id);
-  // Only now is the way known in which a changing drive has left the flow.
-  const Case& child = job.spec().settings;
-  if (is_branch &&
-      factor_depends_on_time(cluster.jobs.at(child.initial.job).spec().settings, child))
-    require_turn_of_branch(job.spec().conversion.value(), child,
+  if (may_turn)
+    require_turn_of_branch(job.spec().conversion.value(), job.spec().settings,
                            ". Resuming this job turns the field round");
 }
 
