@@ -15,4 +15,17 @@ of one thread, 192 x 128 x 192 cells at `re_bulk = 2800`, and a fixed `dt` of 0.
 Only the last row differs beyond the scatter. That average now shifts each line by a Fourier transform. The host held the processors back most in the
 first run of 4657d3ba, which is the worst of most rows.
 
-Not timed: the later limit on the step at walls, which adds one sum; saves on 24 workers or more; and the leader's count of racks.
+Later fixes touched restores, exports, the transposing solves and a save's commit. f52d2683 was timed in the same way.
+
+| Run | 83ddbbc3 | f52d2683 | Ratio of each pair |
+| --- | --- | --- | --- |
+| 300 steps in double | 11.60, 12.66, 12.22 | 12.69, 12.10, 12.15 | 1.09, 0.96, 0.99 |
+| That run resumed for 2 steps | 1.99, 2.49, 2.06 | 2.28, 2.06, 1.91 | 1.15, 0.83, 0.92 |
+| Its `export --aligned` | 1.68, 2.02, 1.85 | 1.98, 1.91, 1.72 | 1.18, 0.94, 0.93 |
+| 500 steps in mixed precision | 11.71, 12.71, 11.73 | 14.05, 11.53, 11.34 | 1.20, 0.91, 0.97 |
+| 200 steps, with a save every 20 | 8.65, 8.95, 8.63 | 10.89, 8.64, 8.57 | 1.26, 0.96, 0.99 |
+| 100 steps with `transpose2` | 6.71, 6.28, 6.30 | 7.28, 6.44, 6.61 | 1.09, 1.02, 1.05 |
+
+The host held the processors back most in the first run of f52d2683, and then in the second of 83ddbbc3. A fixed `dt` hides the cost of shorter steps.
+
+Not timed: saves on 24 workers or more, and the leader's count of racks.

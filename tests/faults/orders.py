@@ -11,6 +11,7 @@ from record import Event
 
 TRANSFER_PATIENCE_SECONDS = 600.0
 LONGEST_STOP_SECONDS = 30.0
+REPAIR_SECONDS = 30.0
 
 
 def holding(job: Job, name: str, undone_by: tuple[str, ...]) -> Iterator[tuple[Event, Event]]:
@@ -139,6 +140,8 @@ def may_be_bad_input(history: History, command: Event) -> bool:
     name, number = command["words"][:2]
     if name == "node" and "rebuilt" in command["error"]:
         return True
+    if name == "delete" and "that is not fully protected" in command["error"]:
+        return bool(history.disturbances(command["begin"] - REPAIR_SECONDS, command["end"]))
     if name in ("delete", "user", "node"):
         same = (e for e in history.events["command"] if e["words"] == command["words"])
         return any(e["exit"] == 1 and e["end"] <= command["begin"] for e in same)

@@ -199,6 +199,8 @@ DOCTORINGS = {
     ],
     "exit_statuses_are_true": [
         lambda s: s.order(410, "delete", "1", exit=2),
+        lambda s: s.more.append(event("command", 410, words=["delete", "1"], exit=2,
+                                      error="a save of job 1 that is not fully protected")),
         lambda s: s.order(6, "pause", "1", exit=2),
         lambda s: s.order(6, "user", "remove", "ada", exit=2),
         lambda s: s.exports[0].update(exit=-11),
