@@ -26,6 +26,14 @@ def wait_until_all_pass(nodes, key, margin, beyond=None, without=()):
                            for name in nodes.coordinators if name not in without))
 
 
+def back_up(nodes, names, folder):
+    wait_until_all_pass(nodes, "vouched_age", 0)
+    nodes.kill(*nodes.coordinators)
+    for name in names:
+        shutil.copytree(nodes.data(name), folder / name)
+    nodes.start(*nodes.coordinators)
+
+
 def etcds_of(nodes):
     found = set()
     for group in nodes.groups(*nodes.coordinators):
@@ -100,11 +108,7 @@ def test_a_newer_folder_prevails_though_it_has_started_beside_an_empty_one(start
 def test_a_backup_that_has_run_gives_way_to_a_survivor_that_started_first(start_cluster, tmp_path):
     with Nodes(start_cluster(workers=1, coordinators=3)) as nodes:
         newer, empty, late = names = nodes.coordinators
-        wait_until_all_pass(nodes, "vouched_age", 0)
-        nodes.kill(*names)
-        for name in names:
-            shutil.copytree(nodes.data(name), tmp_path / name)
-        nodes.start(*names)
+        back_up(nodes, names, tmp_path)
         wait_until_all_pass(nodes, "vouched_age", 3)
         nodes.kill(*names, *nodes.workers)
         newest = max(record(nodes, name)["age"] for name in names)
@@ -128,11 +132,7 @@ def test_a_backup_that_was_off_as_the_loss_was_accepted_makes_a_quorum(start_clu
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:
         first, second, absent = names = nodes.coordinators
-        wait_until_all_pass(nodes, "vouched_age", 0)
-        nodes.kill(*names)
-        for name in names:
-            shutil.copytree(nodes.data(name), tmp_path / name)
-        nodes.start(*names)
+        back_up(nodes, names, tmp_path)
         wait_until_all_pass(nodes, "vouched_age", 1)
         cluster.command("user", "add", "ada")
         cluster.command("user", "remove", "ada")  # which waits for the worker to hear of it
@@ -213,11 +213,7 @@ def restore_all_but_the_third(nodes, case, tmp_path, stop=Nodes.kill):
     """Gives a job that has run since, and its rows."""
     *pair, third = nodes.coordinators
     restored = [*pair, *nodes.workers]
-    wait_until_all_pass(nodes, "vouched_age", 0)
-    nodes.kill(*restored, third)
-    for name in restored:
-        shutil.copytree(nodes.data(name), tmp_path / name)
-    nodes.start(*restored, third)
+    back_up(nodes, restored, tmp_path)
     wait_until_all_pass(nodes, "vouched_age", 6)
     nodes.freeze(*restored, third)
     stop(nodes, third)
