@@ -149,8 +149,7 @@ std::optional<std::string> jolt_lost_in_rounding(const Case& settings) {
         change > steepest * (points[n][0] - points[n - 1][0]))
       return fmt::format(
           "flow.bulk_velocity changes so fast at time {} that, over solid ground, rounding would "
-          "spoil "
-          "the drag. Spread that change over {:.2g} time units, or use solver.precision = "
+          "spoil the drag. Spread that change over {:.2g} time units, or use solver.precision = "
           "\"double\"",
           points[n - 1][0], 1.1 * change / steepest);
   return std::nullopt;

@@ -24,8 +24,7 @@ constexpr const char* kBecauseOfRamp =
 
 constexpr const char* kBecauseOfMixing =
     "Its stresses are withheld, since they would count the pulsation. An average that keeps x "
-    "gives "
-    "them.";
+    "gives them.";
 
 Index height_of_place(const Box& places, Index number) {
   return places.y.begin + number / (places.z.size() * places.x.size());

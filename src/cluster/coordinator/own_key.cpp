@@ -42,14 +42,15 @@ void describe_key(Greeting& own, const Site& site, std::span<const Greeting* con
     const auto shares = [&](const Greeting* other) { return share_a_key(one, *other); };
     return std::ranges::count_if(others, shares) + Index{shares(&own)} >= site.majority();
   };
-  own.has_wrong_key = is_dropped(own) || std::ranges::any_of(others, [&](const Greeting* other) {
-                        if (is_dropped(*other)) return false;
-                        const bool is_as_late = other->key_cluster == own.key_cluster &&
-                                                other->key_stage >= own.key_stage;
-                        if (share_a_key(own, *other))
-                          return is_as_late && other->key_leaves_out.contains(site.own.name);
-                        return !is_of_majority(own) && (is_as_late || is_of_majority(*other));
-                      });
+  const auto overrules = [&](const Greeting* other) {
+    if (is_dropped(*other)) return false;
+    const bool is_as_late =
+        other->key_cluster == own.key_cluster && other->key_stage >= own.key_stage;
+    if (share_a_key(own, *other))
+      return is_as_late && other->key_leaves_out.contains(site.own.name);
+    return !is_of_majority(own) && (is_as_late || is_of_majority(*other));
+  };
+  own.has_wrong_key = is_dropped(own) || std::ranges::any_of(others, overrules);
 }
 
 void remember_dropped_keys(const Site& site) {

@@ -129,8 +129,9 @@ struct Heading {
 
   // R puts each row's name first, in quotes, and gives that column no heading. It quotes no number.
   std::optional<Fields> values_after_name(std::string_view row, std::string_view between) const {
+    if (!row.starts_with('"')) return std::nullopt;
     const Fields fields = fields_of(row, between);
-    if (!row.starts_with('"') || fields.size() != names.size() + 1) return std::nullopt;
+    if (fields.size() != names.size() + 1) return std::nullopt;
     Fields values(fields.begin() + 1, fields.end());
     const auto is_quoted_number = [&](std::string_view value) {
       return !value.empty() && row[value.data() - row.data() - 1] == '"' &&

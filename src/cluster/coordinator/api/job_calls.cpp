@@ -129,7 +129,7 @@ HttpResponse show_job(const Call& call) {
       call, &Leader::status, call.request.query.contains("brief") ? Detail::brief : Detail::whole));
 }
 
-// Events are otherwise stored late, and one that has been shown must outlast this leader.
+// An event may not be durable yet, and one that has been shown must outlast this leader.
 HttpResponse show_logs(const Call& call) {
   const Json logs = job_view(call, &Leader::logs);
   const Reply reply = call.ask("store_events", call.arguments.at(0), Json::object());
