@@ -28,10 +28,11 @@ def wait_until_all_pass(nodes, key, margin, beyond=None, without=()):
 
 def back_up(nodes, names, folder):
     wait_until_all_pass(nodes, "vouched_age", 0)
-    nodes.kill(*nodes.coordinators)
+    stopped = dict.fromkeys([*names, *nodes.coordinators])
+    nodes.kill(*stopped)
     for name in names:
         shutil.copytree(nodes.data(name), folder / name)
-    nodes.start(*nodes.coordinators)
+    nodes.start(*stopped)
 
 
 def etcds_of(nodes):
