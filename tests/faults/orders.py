@@ -135,13 +135,21 @@ def a_worker_serves_one_job(history: History) -> Findings:
                 yield f"{name} served both {first} and {second} {history.when(start)}"
 
 
+def has_lost_protection(history: History, start: float, end: float) -> bool:
+    """A fault took workers' copies away in this span, or made `status` count fewer of them."""
+    faults = history.disturbances(start, end)
+    claims = [status.get("protection") for status in within(history.events["status"], start, end)]
+    is_lower = any(claim["workers"] < 3 or not claim["rack"] for claim in claims if claim)
+    return any(is_lower or fault.nodes & history.workers for fault in faults)
+
+
 def may_be_bad_input(history: History, command: Event) -> bool:
     """The load's commands are valid, unless they come too early, too late, or a second time."""
     name, number = command["words"][:2]
     if name == "node" and "rebuilt" in command["error"]:
         return True
     if name == "delete" and "that is not fully protected" in command["error"]:
-        return bool(history.disturbances(command["begin"] - REPAIR_SECONDS, command["end"]))
+        return has_lost_protection(history, command["begin"] - REPAIR_SECONDS, command["end"])
     if name in ("delete", "user", "node"):
         same = (e for e in history.events["command"] if e["words"] == command["words"])
         return any(e["exit"] == 1 and e["end"] <= command["begin"] for e in same)

@@ -334,6 +334,19 @@ def test_it_does_while_it_leaves_no_quorum():
     assert findings(story) == {}
 
 
+@pytest.mark.parametrize(
+    "node, protection, is_excused", [("w9", 3, True), ("c3", 3, False), ("c3", 2, True)]
+)
+def test_delete_may_be_refused_only_while_protection_is_lower(node, protection, is_excused):
+    story = Story()
+    DOCTORINGS["exit_statuses_are_true"][1](story)
+    story.befall(400, 405, "crash", node)
+    story.more.append(event("nodes", 1, workers={"w9": "idle"}))
+    claim = {"workers": protection, "rack": True}
+    story.more.append(story.statuses[-1] | event("status", 406, protection=claim))
+    assert ("exit_statuses_are_true" not in findings(story)) == is_excused
+
+
 def test_every_check_has_a_doctored_record():
     checks = promises.CHECKS + promises.COMPARISONS + ORDER_CHECKS + TIMED_CHECKS
     assert {check.__name__ for check in checks} == set(DOCTORINGS)
