@@ -1,6 +1,5 @@
 // What one user, or one coordinator's misfortune, must not do to the others.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "leader/world.hpp"
 
@@ -51,8 +50,7 @@ TEST(Growth, AWorkerThatReturnsGoesToTheJobThatLostItAndNotToOneThatWasResized) 
   EXPECT_EQ(world.status(loser)["workers"], 2);
 }
 
-// Expected to fail. A job that has lost one worker may take any number.
-TEST(Growth, KnownIssueAResizedJobThatLostAWorkerLeavesAnothersAlone) {
+TEST(Growth, AResizedJobThatLostAWorkerLeavesAnothersAlone) {
   World world(4, 1);
   Case settings = small_case(2, 1'000'000);
   settings.resources.min_workers = 1;
@@ -67,12 +65,11 @@ TEST(Growth, KnownIssueAResizedJobThatLostAWorkerLeavesAnothersAlone) {
   world.run_for(40);
   for (Machine* const machine : lost) world.machines.start(*machine);
   world.run_for(200);
-  const Index workers = world.status(jobs[1])["workers"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(workers, 2), "workers");
+  EXPECT_EQ(world.status(jobs[1])["workers"], 2);
 }
 
-// Expected to fail. The worker is held for the large job, which would grow only by two.
-TEST(Growth, KnownIssueNoWorkerIdlesForAJobThatCannotUseIt) {
+// The large job would grow only by two.
+TEST(Growth, NoWorkerIdlesForAJobThatCannotUseIt) {
   World world(15, 1);
   Case settings = small_case(14, 1'000'000);
   settings.resources.min_workers = 1;
@@ -86,9 +83,15 @@ TEST(Growth, KnownIssueNoWorkerIdlesForAJobThatCannotUseIt) {
   world.machines.add();
   world.ask("resize", small, {{"workers", 2}});
   world.run_for(200);
-  const Index workers =
-      world.status(small)["workers"].get<Index>() + world.status(large)["workers"].get<Index>();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(workers, 14), "workers");
+  EXPECT_EQ(world.status(small)["workers"], 2);
+  EXPECT_EQ(world.status(large)["workers"], 12);
+
+  world.ask("resize", small, {{"workers", 4}});
+  for (const Index n : {12, 13}) {
+    world.machines.start(world.machines.all.at(crew[n]));
+    world.run_for(200);
+  }
+  EXPECT_EQ(world.status(large)["workers"], 14) << "its own are held as they return one by one";
 }
 
 TEST(Clock, PuttingItBackKeepsTheOrderOfTheQueue) {

@@ -49,7 +49,7 @@ void grow(Round& round, Job& job, const Workers& idle, Room beside_it) {
   const Index has =
       must_restart_to_spread(job, idle, beside_it) ? job.next.attempt->machines() : ranks;
   const Index worth_having =
-      std::min(full_count(job), has < ranks ? ranks : ranks + ceil_div(ranks, 10));
+      has < ranks ? std::min(full_count(job), ranks) : ranks_worth_a_restart(job);
   const double gain = 1 - static_cast<double>(has) / static_cast<double>(worth_having);
   if (gain <= 0 || !may_grow(round.cluster, job, gain) ||
       round.cluster.now - job.run->began < kLeastRunSeconds || is_nearly_done(job))

@@ -55,7 +55,20 @@ Index workers_lost_by(const Job& job) {
   return std::max<Index>(own - attempt.layout.ranks(), 0);
 }
 
+// How many of the `idle` workers are held for a job. Where they are too few for it to grow, only
+// those that it would still lack if all that are `away` returned.
+Index held_to_grow_back(const Job& job, Index idle, Index away) {
+  const Index needed = ranks_worth_a_restart(job) - job.next.attempt->layout.ranks();
+  if (idle + away < needed) return 0;
+  return std::clamp<Index>(workers_lost_by(job) - (idle < needed ? away : 0), 0, idle);
+}
+
 }  // namespace
+
+Index ranks_worth_a_restart(const Job& job) {
+  const Index ranks = job.next.attempt->layout.ranks();
+  return std::min(full_count(job), ranks + ceil_div(ranks, 10));
+}
 
 bool is_displaced(const Job& job) {
   // One that has been resized beyond what it had asks for more, like a new job.
@@ -196,9 +209,13 @@ Workers Round::to_grow_on(const Job& job, Workers idle) const {
       for (const NodeName& name : other->spares) awaited.insert(find(cluster.workers, name));
   std::erase_if(idle, [&](const Worker* worker) { return awaited.contains(worker); });
   // Jobs that have lost workers grow back before any other grows beyond its own.
-  if (workers_lost_by(job) == 0)
-    for (const Job* other : running)
-      idle.resize(std::max<Index>(std::ssize(idle) - workers_lost_by(*other), 0));
+  const Index away =
+      down + std::ranges::count_if(free, [&](Worker* worker) { return !is_fit(*worker); });
+  const Index own = std::min(workers_lost_by(job), std::ssize(idle));
+  Index beyond = std::ssize(idle) - own;
+  for (const Job* other : running)
+    if (other != &job) beyond -= held_to_grow_back(*other, beyond, away);
+  idle.resize(own + beyond);
   return idle;
 }
 

@@ -11,6 +11,9 @@ inline constexpr double kRegroupSeconds = 2.5;
 
 using Workers = std::vector<Worker*>;
 
+// The fewest that a running job is stopped to grow to.
+Index ranks_worth_a_restart(const Job& job);
+
 // Whether a job that waits has lost workers that it was running on, by a fault or an orderly stop.
 bool is_displaced(const Job& job);
 
