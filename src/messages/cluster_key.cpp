@@ -139,6 +139,9 @@ void ClusterKey::advance_to(const KeyRing& ring) const {
 }
 
 void to_json(Json& json, const ClusterKey& value) { json = value.ring().text(); }
-void from_json(const Json& json, ClusterKey& value) { value = {json.get<std::string>()}; }
+// A key that is not text fails here, and not half-way through writing a message that sends it on.
+void from_json(const Json& json, ClusterKey& value) {
+  value = {KeyRing::parse(json.get<std::string>()).text()};
+}
 
 }  // namespace millrace::inline messages

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
+#include "base/json.hpp"
 #include "messages/link.hpp"
 
 namespace millrace {
@@ -98,6 +99,12 @@ TEST(ClusterKey, AFileThatIsCutShortIsRefusedWithoutShowingItsSecrets) {
   EXPECT_THAT([&] { KeyRing::parse(text.substr(0, text.size() - 20)); },
               testing::ThrowsMessage<BadInput>(
                   testing::StrEq("node.key is damaged; copy it from another node")));
+}
+
+TEST(ClusterKey, OneThatCouldNotBeSentOnIsRefusedInAMessage) {
+  EXPECT_THROW(Json("\xff").get<ClusterKey>(), std::exception);
+  const ClusterKey key("a secret");
+  EXPECT_EQ(Json(key).get<ClusterKey>().ring(), key.ring());
 }
 
 TEST(ClusterKey, ALinkEndsOnceTheKeyThatOpenedItIsDropped) {
