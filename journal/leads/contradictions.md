@@ -1,4 +1,28 @@
-# Where the manual of 0.2.0 contradicted itself
+# Where the manual contradicted itself
+
+## 0.4.0
+
+A model that listed the promises found fifteen places.
+
+| Subject | Outcome |
+| --- | --- |
+| No fault costs a right answer, but some flips get through | [More flips are found](../memory-checks.md). The rest are known issues, and the guarantees refer to the page on wrong bits |
+| The same bytes, but a plane's file that grew in place differs | Reworded only. The values are the same; equal bytes would need the whole file written again at each export |
+| A killed export leaves whole files, but a growing one may not open | Reworded only. The next export mends it |
+| A finished job's results never change, but its save can be lost | Both hold. A loss beyond the save's protection makes `export` fail, and never give other results |
+| A field opens only with all its parts, but did with one under another's name | The system is mended |
+| A removed token never works, but removal takes 12 s | Both hold: the command returns only after that time |
+| No job that fits is refused, but it may fill only three quarters of a disk | The guarantee links to what fitting means |
+| Recovery takes over 10 s only from 4,000 workers, but also after full disks | The promise stands, and the miss is a known issue |
+| Six losses on 24 workers, but narrow data kept its code | The system is mended: such data is widened |
+| A job never goes back, but a Slurm allocation starts from an older pack | The script no longer deletes later saves. Without the old nodes' disks only the pack exists, which the guarantees now say |
+| An upgrade loses no step, but another build cannot repeat unsaved ones | Both hold, since the upgrade begins with `pause`, which saves them. The opening has that condition |
+| A moved job has the same bits, but may change its layout | The opening has the condition that promise 2 always had |
+| Peak stresses within 2% | That was true only of rms values, which the README now says |
+| A canopy within 15% | The page gives the miss of 31% too |
+| When a crashing solver fails a job | The page on failures gives the rule |
+
+## 0.2.0
 
 A model that read only the documents listed seventeen places. Where the stronger statement was a promise of safety that
 the system could keep, the system was mended. Otherwise the page that left out a condition now has it.
