@@ -8,22 +8,26 @@
 
 namespace millrace::inline analysis {
 
+// Lagrange's weight of one of `nodes` at `position`. Each lies at place(node).
+double lagrange_weight(Index node, Range nodes, double position, const auto& place) {
+  double weight = 1;
+  for (Index other = nodes.begin; other < nodes.end; ++other)
+    if (other != node) weight *= (position - place(other)) / (place(node) - place(other));
+  return weight;
+}
+
 // The value is the sum of weights[n] times node first + n.
 struct Cubic {
   static constexpr Index kNodes = 4;
   Index first = 0;
   std::array<double, kNodes> weights{};
 
-  // Lagrange's weights at `position`, from `count` nodes at place(first), place(first + 1), ...
+  // At `position`, from `count` nodes at place(first), place(first + 1), ...
   template <class Place>
   static Cubic through(Index first, Index count, double position, const Place& place) {
     Cubic cubic{first};
-    for (Index node = 0; node < count; ++node) {
-      cubic.weights[node] = 1;
-      for (Index other = first; other < first + count; ++other)
-        if (other != first + node)
-          cubic.weights[node] *= (position - place(other)) / (place(first + node) - place(other));
-    }
+    for (Index node = 0; node < count; ++node)
+      cubic.weights[node] = lagrange_weight(first + node, {first, first + count}, position, place);
     return cubic;
   }
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "analysis/cubic.hpp"
 #include "base/error.hpp"
 #include "case/drives.hpp"
 #include "case/pulsed_bulk.hpp"
@@ -42,12 +43,7 @@ double led_to_wall(const Grid& grid, Index planes, bool upper, const auto& value
   const auto height = [&](Index n) { return 1 + (upper ? -grid.y(grid.ny() - 1 - n) : grid.y(n)); };
   const Index count = std::min(planes, grid.ny());
   double sum = 0;
-  for (Index n = 0; n < count; ++n) {
-    double weight = 1;
-    for (Index m = 0; m < count; ++m)
-      if (m != n) weight *= height(m) / (height(m) - height(n));
-    sum += weight * value_in(n);
-  }
+  for (Index n = 0; n < count; ++n) sum += lagrange_weight(n, {0, count}, 0, height) * value_in(n);
   return sum;
 }
 
