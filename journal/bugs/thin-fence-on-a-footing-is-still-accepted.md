@@ -5,8 +5,16 @@
 **How it showed.** A fence of one cell is accepted, and lets the wind through, if it stands on a footing and is 14 cells
 long, or if the footing has 45% of its height.
 
-**Cause.** Both are within the limits of `kOnAFooting`.
+**Cause.** Only the length of a row told a fence from roughness, so a post and any short fence passed too.
 
-**Fix.** Open. Tighter limits need a check that they refuse no ridge or random roughness.
+**Fix.** A thin crest of any length is refused if it stands free, most cells around it lie in line with their neighbours, and its drop is a fifth
+of the map's range. Across the stream, a crest with hollow sides is also thin if its drop is over half of its ridge's height.
+The check now visits only the map's window, so its time no longer grows with the zeros around it.
 
-**Test.** `Ground.KnownIssueAFenceOnATallFootingIsRefused`.
+Of 27 kinds of map, with four seeds each, one map was newly refused: a row of noise, correlated over two cells and drawn out along z.
+The rest were white, Gaussian, fractal and clipped roughness, scattered hemispheres, cones, boxes and cylinders, and ripples, riblets and pyramids.
+
+**Test.** `Ground.APostOrAFenceOfAnyLengthIsRefusedOnAFootingAndOnAHill`. `APostOfTwoCellsStopsTheFlowUpToItsCrest` holds the remedy,
+and `TheCornerOrTheTipOfAThickBodyIsNoPost` the other side.
+
+**Cost.** None in a step.

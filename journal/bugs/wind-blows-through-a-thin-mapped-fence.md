@@ -15,5 +15,7 @@ and [raised the drag of roughness](lifted-peaks-raise-the-drag-of-random-ground.
 
 **Test.** `Ground.AFenceOfOneCellIsRefusedOnlyInANewJob` and `Ground.AShortFenceOfOneCellIsRefusedToo`.
 
-**Left.** A stored job keeps its leaking fence. A post of one or two cells, a short fence among roughness, or one no taller than a cell, passes for roughness
-(`Ground.KnownIssueAPostOfOneCell...`). To refuse those would refuse every random map.
+[Posts and shorter fences](thin-fence-on-a-footing-is-still-accepted.md) were refused later.
+
+**Left.** A stored job keeps its leaking fence. A post or a short fence among roughness, or a low one, passes for roughness.
+To refuse those would refuse every random map.

@@ -10,61 +10,132 @@
 namespace millrace::inline cases {
 namespace {
 
-// A fence is a row of sharp crests, which may be oblique. Random roughness has such crests too, but
-// they do not line up. The sharper they are, the shorter a row tells them from it.
+// A fence is a row of thin crests, which may be oblique. Random roughness has such crests too, but
+// they do not line up, and do not stand on smooth ground. The sharper they are, the shorter a row
+// tells them from it.
 struct Fence {
   Index crests;
   // The ground falls from each this many times as steeply as it does a cell further on.
   double sharpness;
 };
-constexpr std::array kFences{Fence{8, 4}, Fence{3, 20}};
-// Only across the stream. Along it, such a shape is the tip of a scalloped riblet.
-constexpr Fence kOnAFooting{16, 1.5};
+constexpr Fence kBluntest{16, 1.1};  // a ridge with straight sides has 1
+constexpr std::array kFences{Fence{3, 20}, Fence{8, 4}, kBluntest};
 
-// `height` is of the cells from the crest. A drop of less than a cell's height does not count.
-bool is_sharp_crest(const Grid& grid, double sharpness, const auto& height) {
-  const double drop = height(0) - std::max(height(-1), height(1));
-  const double beyond =
-      std::max(std::abs(height(-1) - height(-2)), std::abs(height(1) - height(2)));
-  if (drop <= sharpness * beyond) return false;
-  const auto above = std::ranges::upper_bound(grid.y_faces, grid.y_faces.front() + height(0));
-  return drop > grid.dy(above - grid.y_faces.begin() - 1);
-}
+// A map, by cells along a fence and across it.
+class Crests {
+ public:
+  // `component` is the velocity that would cross the fence.
+  Crests(const Grid& grid, const CellMap& map, int component)
+      : grid_(grid),
+        map_(map),
+        in_x_(component == kU),
+        along_(in_x_ ? map.window().z : map.window().x),
+        across_(in_x_ ? map.window().x : map.window().z) {}
 
-// `component` is the velocity that would cross the fence.
-void require_none_across(const Grid& grid, const CellMap& map, int component, Fence fence) {
-  const bool in_x = component == kU;
-  const Box& period = map.period();
-  const Index width = (in_x ? period.x : period.z).size();
-  const Index length = (in_x ? period.z : period.x).size();
-  // The crests in the longest row that ends in each cell of a line, and of the line before it.
-  std::vector<Index> rows(width), before(width);
-  for (Index along = 0; along < length + fence.crests; ++along) {
-    for (Index across = 0; across < width; ++across) {
-      const auto height = [&](Index ahead) -> double {
-        return in_x ? map.at(0, along, across + ahead) : map.at(0, across + ahead, along);
-      };
-      const Index longest = std::max(
-          {before[(across + width - 1) % width], before[across], before[(across + 1) % width]});
-      rows[across] = is_sharp_crest(grid, fence.sharpness, height) ? longest + 1 : 0;
-      if (rows[across] == fence.crests)
-        fail<BadInput>(
-            "surface.path names a file with a fence that is one cell thick along {}, at "
-            "height[{}, {}]. The flow would pass through its upper half; make it two cells thick",
-            in_x ? 'x' : 'z', in_x ? along % length : across, in_x ? across : along % length);
+  void require_no_row(Fence fence) const {
+    const Index width = across_.size();
+    const Index period = (in_x_ ? map_.period().x : map_.period().z).size();
+    // The crests in the longest row that ends in each cell of a line, and of the line before it.
+    std::vector<Index> rows(period), before(period);
+    for (Index along = along_.begin; along < along_.end + fence.crests; ++along) {
+      for (Index n = 0; n < width; ++n) {
+        const Index across = across_.begin + n;
+        const Index longest =
+            std::max({before[wrap(n - 1, period)], before[n], before[wrap(n + 1, period)]});
+        rows[n] = is_thin(along, across, fence.sharpness) ? longest + 1 : 0;
+        if (rows[n] == fence.crests) refuse(along, across);
+      }
+      std::swap(rows, before);
     }
-    std::swap(rows, before);
   }
-}
+
+  void require_no_post() const {
+    // Of the map's range. A lower one may be the tip of a hump that a level floor has cut off.
+    constexpr double kLowestPost = 0.2;
+    for (Index along = along_.begin; along < along_.end; ++along)
+      for (Index across = across_.begin; across < across_.end; ++across)
+        if (drop(along, across) > kLowestPost * (map_.greatest() - map_.least()) &&
+            stands_free(along, across, -1) && stands_free(along, across, 1) &&
+            is_on_smooth_ground(along, across))
+          refuse(along, across);
+  }
+
+ private:
+  double height(Index along, Index across) const {
+    return in_x_ ? map_.at(0, along, across) : map_.at(0, across, along);
+  }
+
+  // To the higher side, that many cells away.
+  double drop(Index along, Index across, Index cells = 1) const {
+    return height(along, across) -
+           std::max(height(along, across - cells), height(along, across + cells));
+  }
+
+  // The flow misses half of a crest's drop. One of less than a cell's height does not count.
+  bool is_thin(Index along, Index across, double sharpness) const {
+    // Along the stream, a blunter crest is the tip of a scalloped riblet.
+    constexpr double kSharpAlongStream = 4, kSharpAcrossStream = 1.5;
+    const auto at = [&](Index ahead) { return height(along, across + ahead); };
+    const double fall = drop(along, across);
+    const double beyond = std::max(std::abs(at(-1) - at(-2)), std::abs(at(1) - at(2)));
+    if (fall <= sharpness * beyond) return false;
+    const auto above = std::ranges::upper_bound(grid_.y_faces, grid_.y_faces.front() + at(0));
+    if (fall <= grid_.dy(above - grid_.y_faces.begin() - 1)) return false;
+    if (!in_x_) return fall > kSharpAlongStream * beyond;
+    const bool is_most_of_ridge =
+        2 * fall > std::max(drop(along, across, 2), drop(along, across, 3));
+    return is_most_of_ridge || fall > kSharpAcrossStream * beyond;
+  }
+
+  // Whether thin crests lead from there to an end, and not to a thicker body whose edge they are.
+  bool stands_free(Index along, Index across, Index step) const {
+    const double waist = height(along, across) - drop(along, across) / 2;
+    for (Index n = 0; n < kBluntest.crests && is_thin(along, across, kBluntest.sharpness); ++n) {
+      along += step;
+      across = std::max({across, across - 1, across + 1},
+                        [&](Index a, Index b) { return height(along, a) < height(along, b); });
+      if (height(along, across) < waist) return true;
+    }
+    return false;
+  }
+
+  // Whether most cells around it lie nearly in line with their neighbours.
+  bool is_on_smooth_ground(Index along, Index across) const {
+    constexpr Index kReach = 5;
+    constexpr double kSlightBend = 0.03;  // of its drop
+    const double slight = kSlightBend * drop(along, across);
+    Index majority = 0;
+    for (Index a = along - kReach; a <= along + kReach; ++a)
+      for (Index b = across - kReach; b <= across + kReach; ++b)
+        majority +=
+            std::abs(height(a, b) - (height(a, b - 1) + height(a, b + 1)) / 2) < slight ? 1 : -1;
+    return majority > 0;
+  }
+
+  [[noreturn]] void refuse(Index along, Index across) const {
+    fail<BadInput>(
+        "surface.path names a file with a fence or a post that is one cell thick along {}, at "
+        "height[{}, {}]. The flow would pass through its upper part; make it two cells thick",
+        in_x_ ? 'x' : 'z', wrap(in_x_ ? along : across, map_.period().z.size()),
+        wrap(in_x_ ? across : along, map_.period().x.size()));
+  }
+
+  const Grid& grid_;
+  const CellMap& map_;
+  bool in_x_;
+  Range along_, across_;  // beyond which the map is 0
+};
 
 }  // namespace
 
 void require_no_thin_fence(const Case& settings) {
   const auto& map = relief_of(settings).map;
   if (!map) return;
-  for (const int component : {kU, kW})
-    for (const Fence fence : kFences) require_none_across(settings.grid, *map, component, fence);
-  require_none_across(settings.grid, *map, kU, kOnAFooting);
+  for (const int component : {kU, kW}) {
+    const Crests crests(settings.grid, *map, component);
+    for (const Fence fence : kFences) crests.require_no_row(fence);
+    crests.require_no_post();
+  }
 }
 
 }  // namespace millrace::inline cases

@@ -1,5 +1,5 @@
 // A map's crest stands at a cell's centre, between two points of the velocity that crosses it. So a
-// fence of one cell would stop the flow only up to half its height.
+// fence or a post of one cell would stop the flow only up to half its height.
 #pragma once
 
 #include "case/case.hpp"

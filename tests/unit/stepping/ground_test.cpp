@@ -271,19 +271,36 @@ TEST(Ground, AFenceOnAFootingIsRefusedButNotARidge) {
   EXPECT_NO_THROW(check({0.45, 0.3, 0.15}));
 }
 
-TEST(Ground, KnownIssueAFenceOnATallFootingIsRefused) {
-  const auto height = [](double, double i) { return i == 5 ? 0.4 : i == 4 || i == 6 ? 0.18 : 0; };
-  const Case settings = open_channel_over(map_of(12, 24, height), "re_bulk = 200");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(require_no_idle_keys(settings), BadInput), "throws nothing");
+void check_ground(const std::function<double(double, double)>& height) {
+  require_no_idle_keys(open_channel_over(map_of(12, 24, height), "re_bulk = 200"));
 }
 
-TEST(Ground, KnownIssueAPostOfOneCellStopsTheFlowUpToItsCrest) {
-  const Case settings = over_a_thin_fence(2);
+TEST(Ground, APostOrAFenceOfAnyLengthIsRefusedOnAFootingAndOnAHill) {
+  for (const double length : {1, 2, 7, 12})
+    for (const double footing : {0.0, 0.1, 0.18})
+      for (const double hill : {0.0, 0.05}) {
+        const auto height = [&](double k, double i) {
+          const double fence = i == 5 ? 0.4 : std::abs(i - 5) == 1 ? footing : 0;
+          return (k < length ? fence : 0) + hill * (1 + std::cos(M_PI * (i - 4) / 12));
+        };
+        EXPECT_THROW(check_ground(height), BadInput) << length << " " << footing << " " << hill;
+      }
+}
+
+TEST(Ground, APostOfTwoCellsStopsTheFlowUpToItsCrest) {
+  const auto post = [](double k, double i) { return k < 2 && i < 2 ? 0.25 : 0; };
+  const Case settings = open_channel_over(map_of(12, 24, post), "re_bulk = 200");
   require_no_idle_keys(settings);
-  Index top = 0;
-  while (settings.grid.y(top + 1) + 1 < 0.25) ++top;
-  const double rate = *ground_of(settings)->components[kU].rates.from(top, 1, 5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rate, kRateInSolid), "rate");
+  for (const int c : {kU, kW})
+    for (Index j = 0; settings.grid.y(j) + 1 < 0.25; ++j)
+      EXPECT_EQ(*ground_of(settings)->components.at(c).rates.from(j, 1, 1), kRateInSolid);
+}
+
+TEST(Ground, TheCornerOrTheTipOfAThickBodyIsNoPost) {
+  EXPECT_NO_THROW(check_ground(
+      [](double k, double i) { return std::abs(k - 5) + std::abs(i - 5) <= 3 ? 0.4 : 0; }));
+  EXPECT_NO_THROW(check_ground(
+      [](double k, double i) { return std::max(0.0, 0.6 - 0.2 * std::hypot(k - 5, i - 5)); }));
 }
 
 TEST(Ground, RandomRoughnessIsAcceptedAndStaysBilinear) {
