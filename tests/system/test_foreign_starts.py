@@ -399,16 +399,15 @@ def test_a_field_in_a_slow_frame_is_refused(start, tmp_path, name, frame, cells)
     assert not frame or f"the mean of {name} misses the walls' velocity" in said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="it is taken for a profile that was written by hand")
-def test_a_frame_that_is_slower_than_the_cross_flow_is_refused(start, tmp_path):
+@pytest.mark.parametrize("frame", [0.05, -0.05, 0.005, 0.0])
+def test_a_frame_that_is_slower_than_the_cross_flow_is_refused(start, tmp_path, frame):
     faces = np.tanh(1.5 * np.linspace(-1, 1, 33)) / np.tanh(1.5)
     mean = 1.5 * (1 - ((faces[1:] + faces[:-1]) / 2)**2)
     u = np.tile(mean[:, None, None], (1, 8, 8))
-    write_field(tmp_path / "start", {"u": u, "v": np.zeros((33, 8, 8)), "w": 0.1 * u - 0.05})
-    said = start(2, grid={"size": [2.0, 2.0, 1.0], "cells": [8, 32, 8], "stretch": 1.5},
-                 flow={"re_bulk": 200})
-    assert "the mean of w misses the walls' velocity" in said
+    write_field(tmp_path / "start", {"u": u, "v": np.zeros((33, 8, 8)), "w": 0.1 * u - frame})
+    said = start(2 if frame else 0, flow={"re_bulk": 200},
+                 grid={"size": [2.0, 2.0, 1.0], "cells": [8, 32, 8], "stretch": 1.5})
+    assert not frame or "the mean of w misses the walls' velocity" in said
 
 
 @pytest.mark.parametrize("shape, frame, status", [

@@ -242,12 +242,13 @@ void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, const Cas
   refuse_if(!settings.flow.bulk_velocity && !settings.initial.wall_velocity &&
                 in_x * (slip(1, 0) - slip(0, 0)) < 0,
             0, in_x, kLeastMiss);
-  // A profile that was written by hand may not quite meet its walls, but a frame moves all of it.
+  // A profile that was written by hand may stop a little short of its walls. It does not run past
+  // them, and a frame with no flow along z moves all of it alike.
   const double in_z = sure_slip(grid, [&](Index n) { return slip(n, 1); });
-  double bulk = 0;
-  for (Index j = 0; j < grid.ny(); ++j) bulk += slip(j, 1) * grid.dy(j) / height_of(grid);
-  refuse_if(!settings.walls.oscillation && std::abs(bulk - in_z) < std::abs(in_z), 1, in_z,
-            kLeastMiss);
+  double own_flow = -in_z;
+  for (Index j = 0; j < grid.ny(); ++j) own_flow += slip(j, 1) * grid.dy(j) / height_of(grid);
+  const bool may_stop_short = own_flow * in_z >= in_z * in_z;
+  refuse_if(!settings.walls.oscillation, 1, in_z, may_stop_short ? kLargestMiss : kLeastMiss);
 }
 
 // A field's veer is no guide to its hand: a young flow, or one on coarse cells, veers either way.
