@@ -11,7 +11,7 @@ Near the inertial period the phase was not met at all.
 what takes its own means back to those. The estimate remains for fields without that record, and for a change of drive.
 Letting the branch go on in its parent's phase would have been simpler, but a case's sine begins at time 0.
 A model that tested this found that it also took back a gust or a spin-up. So the record is now used only if no table has changed since,
-and the pulsation could have moved the bulk that far. Over a dyke a tenth of the change is still lost, in a test that is expected to fail.
+and the pulsation could have moved the bulk that far. [Solid ground](ground-stops-a-tides-way-back.md) needed more.
 
 **Test.** `test_a_branch_has_the_bulk_velocity_of_phase_0`, `test_a_branch_has_the_mean_profile_that_its_parent_had_at_phase_0` and
 `test_a_second_laminar_branch_meets_the_phase`; `test_a_faint_pulsation_takes_back_no_other_change`.

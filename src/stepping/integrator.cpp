@@ -3,10 +3,12 @@
 #include <cmath>
 
 #include "base/error.hpp"
+#include "case/drives.hpp"
 #include "case/ground_steps.hpp"
 #include "case/precision.hpp"
 #include "case/scales.hpp"
 #include "stepping/columns.hpp"
+#include "stepping/mean_shifts.hpp"
 #include "stepping/profile_rates.hpp"
 #include "stepping/scalar_bounds.hpp"
 #include "stepping/turbulence.hpp"
@@ -315,11 +317,18 @@ template <class Real>
 void Integrator<Real>::stop_in_ground() {
   const StageTask task = stage_to_stop_in_ground(history_.time, step_size_.longest());
   measured_ = true;  // since this is not yet the flow of step 0
+  // What has brought a stored start to a pulsation's phase was added to the ground too. The fluid
+  // must take that part over, as it does under a flow rate.
+  const bool keeps_bulk = settings.initial.is_stored() && drives_of(settings).pulsation;
+  const MeanFlow given = now_.means;
   for (int pass = 0; pass < kPassesToStopInGround; ++pass) {
     predict({&task, 1}, now_, now_, {other_, 1, kTakeP}, task.dt);
     if (step_size_.is_runaway(peaks_.speed)) blow_up();
     correct();
     std::swap(now_, other_);
+    if (!keeps_bulk) continue;
+    restore_bulk(settings, given, now_.means);
+    stepper_.fill_ghosts(now_, pressures_.p, history_.time);
   }
   // Those passes drain a thin wall only slowly. Whole steps do it far sooner, since they keep their
   // pressure. That pressure is only the impulse over a vanishing time, so it is then dropped.

@@ -30,6 +30,19 @@ double restore_momentum(const SweepTables& tables, const SweepTotals& totals, do
   return added;
 }
 
+void restore_bulk(const Case& settings, const MeanFlow& wanted, MeanFlow& means) {
+  const Grid& grid = settings.grid;
+  wanted.verify();
+  means.verify();
+  for (const int c : {kU, kW}) {
+    if (c == kU && settings.flow.bulk_velocity) continue;
+    double shortfall = 0;
+    for (Index j = 0; j < grid.ny(); ++j) shortfall += grid.dy(j) * (wanted[c][j] - means[c][j]);
+    for (double& mean : means[c].inside()) mean += shortfall / height_of(grid);
+  }
+  means.seal();
+}
+
 // A plane gives back what its fluctuations made. What the planes' means made is spread over all of
 // them: taken back where it arose, it would make the waves of a buoyant scalar grow. A uniform
 // scalar makes nothing in all, so the means count from the first plane's, which keeps round-off

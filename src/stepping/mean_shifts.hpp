@@ -10,7 +10,11 @@ namespace millrace::inline stepping {
 double restore_momentum(const SweepTables& tables, const SweepTotals& totals, double drift_time,
                         MeanFlow& means);
 
-// Takes back what that stage made of each scalar.
+// Adds the uniform flow that gives `means` the bulk velocity of `wanted`, along each axis that has
+// no flow rate. Both are sealed.
+void restore_bulk(const Case& settings, const MeanFlow& wanted, MeanFlow& means);
+
+// Takes back what the last stage made of each scalar.
 void restore_scalars(const SweepTables& tables, const SweepTotals& totals, MeanFlow& means);
 
 // Turns means that count from the sweep's origins into whole ones, with their remainders.

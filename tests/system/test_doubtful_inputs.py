@@ -95,15 +95,15 @@ def test_a_faint_pulsation_takes_back_no_other_change(tmp_path, gradient, amplit
     assert bulk(child, "u") == pytest.approx(bulk(parent, "u"), abs=0.02)
 
 
-@pytest.mark.xfail(strict=True, reason="the ground stops a part of what is added to each plane")
-def test_a_tide_over_a_dyke_meets_the_phase(tmp_path):
+@pytest.mark.parametrize("height", [0.375, 0.625])
+def test_a_tide_over_a_dyke_meets_the_phase(tmp_path, height):
     tables = OPEN | pulsed(0.0, 1.0, 4.0, viscosity=0.005) | {
         "grid": {"size": [2.0, 1.0, 1.0], "cells": [32, 16, 4]},
-        "surface": {"shape": "cubes", "height": 0.375, "spacing": [2.0, 0]}}
+        "surface": {"shape": "cubes", "height": height, "spacing": [2.0, 0]}}
     first, _ = (final_field(tmp_path / name, **tables, initial={"kind": "rest"},
                             time={"end_time": end}) for name, end in (("whole", 4), ("parent", 6)))
     child = final_field(tmp_path / "child", **tables, initial=after("parent"), time=ONE_STEP)
-    assert bulk(child, "u") == pytest.approx(bulk(first, "u"), abs=0.02)
+    assert bulk(child, "u") == pytest.approx(bulk(first, "u"), abs=0.005)
 
 
 def test_all_rows_of_a_block_have_names_or_none(tmp_path):
