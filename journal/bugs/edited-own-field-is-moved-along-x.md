@@ -6,10 +6,12 @@
 
 **Cause.** A plain channel's field was taken to be alike at every x, so its cells kept their order although its frame had moved.
 
-**Fix.** It is laid by its x if the new case has a further scalar, or anything that stands in the flow. An edit of the velocity
-alone, between two plain cases, is still moved. Nothing in the file shows it, and laying every field by its x would roll the
-arrays of every plain branch.
+**Fix.** Every field is laid by its x, from a file or a job. The first fix did so only if the new case had a further scalar or anything
+that stands in the flow, which missed an edit of the velocity alone.
 
-**Test.** `test_a_puff_that_is_added_to_an_own_field_lies_where_its_x_says`. Its twin with a jet is expected to fail.
+A sum of the values in the file could tell an edited field, and spare the others. It was not built: a disturbed branch would then
+lie elsewhere than its undisturbed twin, and 0.4.0's files have no sum.
 
-**Cost.** Such branches begin rolled by whole cells.
+**Test.** `test_a_puff_that_is_added_to_an_own_field_lies_where_its_x_says`, and its twin with a jet.
+
+**Cost.** Branches begin rolled by whole cells. Tests that compared one with its parent by index now roll the parent, with the same limits.

@@ -4,9 +4,12 @@
 
 **How it showed.** A puff that was added at x = 1 to a field of millrace's began at 4.46.
 
-**Cause.** `meet_place_and_walls` moves a field onto the walls' wave even if it may have been edited.
+**Cause.** `meet_place_and_walls` moved every free field onto the walls' wave.
 
-**Fix.** Open. Exchanging the laminar layers would keep the puff in place, but every branch that only adds a scalar would
-then get an estimate in place of an exact move.
+**Fix.** A file that holds a scalar which its own case lacks has been edited. It lies where its x says, and the laminar layers are exchanged.
+A branch that only names a new scalar is still moved exactly.
 
-**Test.** `test_a_puff_that_is_added_over_a_wall_wave_lies_where_its_x_says`, which is expected to fail.
+**Test.** `test_a_puff_that_is_added_over_a_wall_wave_lies_where_its_x_says`.
+
+**Left.** An edit of the file's own arrays moves with the flow and the wave, which continues the edited flow exactly, and the conversion says how far.
+Holding it in place would [part it from an unedited twin](edited-own-field-is-moved-along-x.md).

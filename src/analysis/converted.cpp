@@ -1,6 +1,8 @@
 #include "analysis/converted.hpp"
 
 #include <cmath>
+#include <numbers>
+#include <numeric>
 #include <span>
 
 #include "analysis/cubic.hpp"
@@ -97,12 +99,26 @@ std::vector<Complex> profile_of(const StokesLayer& layer, const Grid& grid,
   return profile;
 }
 
+Grid repeated_for_waves(Grid grid, const Grid& to, const Conversion& conversion) {
+  const auto copies = static_cast<Index>(copies_along_x(grid, to));
+  Index periods = copies;  // of the whole start in `to`
+  for (std::size_t n = 1; n < conversion.stokes_layers.size(); n += 2)
+    periods = std::gcd(periods, std::lround(conversion.stokes_layers[n].wavenumber * to.lx /
+                                            (2 * std::numbers::pi)));
+  const Index in_period = copies / periods;
+  grid.nx *= in_period;
+  grid.lx *= static_cast<double>(in_period);
+  return grid;
+}
+
 }  // namespace
 
-Converted::Converted(ArraySource& stored, Grid grid, double frame_velocity, Conversion conversion,
-                     Means means)
+Converted::Converted(ArraySource& stored, Grid from, const Grid& to, double frame_velocity,
+                     Conversion conversion, Means means)
     : stored_(stored),
-      grid_(std::move(grid)),
+      from_(std::move(from)),
+      grid_(repeated_for_waves(from_, to, conversion)),
+      stretch_(to.lx / (copies_along_x(from_, to) * from_.lx)),
       frame_velocity_(frame_velocity),
       conversion_(std::move(conversion)),
       means_(std::move(means)) {}
@@ -156,21 +172,22 @@ void Converted::prepare_additions() {
       }
       continue;
     }
+    const double cell = grid_.dx() * (is_stored ? 1 : stretch_);
     for (Index i = 0; i < grid_.nx; ++i)
-      wave.along.push_back(turn(-layer.wavenumber * (static_cast<double>(i) + 0.5) * grid_.dx()));
+      wave.along.push_back(turn(-layer.wavenumber * (static_cast<double>(i) + 0.5) * cell));
     waves_.push_back(std::move(wave));
   }
 }
 
 void Converted::read_moved(const std::string& name, const View& into) {
   if (!conversion_.is_reversed() && conversion_.shift == 0 && conversion_.shift_in_z == 0)
-    return stored_.read(name, into);
-  const Move x = move_in_x(conversion_, grid_, name == "u");
-  const Move z = move_in_z(conversion_, grid_, name == "w");
+    return read_periodically(stored_, name, from_, into);
+  const Move x = move_in_x(conversion_, from_, name == "u");
+  const Move z = move_in_z(conversion_, from_, name == "w");
   const Box nodes{into.box.y, z.nodes_of(into.box.z), x.nodes_of(into.box.x)};
   tile_.resize(nodes.size());
   const View tile = View::packed(tile_.data(), nodes);
-  read_periodically(stored_, name, grid_, tile);
+  read_periodically(stored_, name, from_, tile);
   for (Index j = into.box.y.begin; j < into.box.y.end; ++j)
     for (Index k = into.box.z.begin; k < into.box.z.end; ++k)
       for (Index i = into.box.x.begin; i < into.box.x.end; ++i) {

@@ -1,4 +1,4 @@
-// A stored field with a Conversion applied, still on its own grid.
+// A stored field with a Conversion applied, still on its own cells.
 #pragma once
 
 #include <complex>
@@ -15,10 +15,13 @@ class Converted : public ArraySource {
   // The mean of the stored u and w in each plane. It is called at most once, and only if needed.
   using Means = std::function<std::vector<InPlane>()>;
 
-  // `stored` must outlive it, and its u is relative to `frame_velocity`.
-  Converted(ArraySource& stored, Grid grid, double frame_velocity, Conversion conversion,
-            Means means);
+  // `stored` must outlive it, lies on `from`, and has its u relative to `frame_velocity`. The
+  // result is to fill `to`.
+  Converted(ArraySource& stored, Grid from, const Grid& to, double frame_velocity,
+            Conversion conversion, Means means);
 
+  // `from`, repeated along x until it holds a whole number of the new waves on the walls.
+  const Grid& grid() const { return grid_; }
   void read(std::string_view name, const View& into) override;
 
  private:
@@ -31,7 +34,8 @@ class Converted : public ArraySource {
   void read_moved(const std::string& name, const View& into);
 
   ArraySource& stored_;
-  Grid grid_;
+  Grid from_, grid_;
+  double stretch_;  // along x, that is still to come
   double frame_velocity_;
   Conversion conversion_;
   Means means_;

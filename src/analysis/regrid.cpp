@@ -180,8 +180,7 @@ double velocity_factor(double bulk_velocity, const Case& settings) {
 ExactRepeats exact_repeats(const Grid& from, const Case& settings) {
   const Grid& to = settings.grid;
   const terms::Traits traits = terms::traits_of(settings);
-  return {(traits.tied_in_x || has_wall_wave(settings)) &&
-              copies_to_fill({from.nx, from.lx}, {to.nx, to.lx}) > 1,
+  return {(traits.tied_in_x || has_wall_wave(settings)) && copies_along_x(from, to) > 1,
           traits.tied_in_z && copies_to_fill({from.nz, from.lz}, {to.nz, to.lz}) > 1};
 }
 

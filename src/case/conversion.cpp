@@ -12,6 +12,8 @@
 #include "case/reached_flow.hpp"
 #include "case/scales.hpp"
 #include "case/timetables.hpp"
+#include "grid/resampling.hpp"
+#include "grid/start_grid.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -198,42 +200,41 @@ bool walls_oscillate_alike(const Case& parent, const Case& child) {
          (before && after && before->wavenumber == 0 && after->wavenumber == 0);
 }
 
-// The child begins at time 0. A wave's phase is met by moving the field along x, if it is free to
-// move. Walls that move as a whole offer no such place. Failing that, the layers are exchanged.
-void meet_place_and_walls(const Case& parent, double time, InPlane first, const Case& child,
-                          Conversion& conversion) {
+// Whether the parent's wave is as long as the child's, once its box is stretched to fill that.
+bool share_wavelength(const Case& parent, const Case& child) {
+  if (!has_wall_wave(parent) || !has_wall_wave(child)) return false;
+  const auto waves = [](const Case& settings) {
+    return std::round(std::abs(settings.walls.oscillation->wavenumber) * settings.grid.lx /
+                      kFullTurn);
+  };
+  return waves(parent) * copies_along_x(parent.grid, child.grid) == waves(child);
+}
+
+// A field lies where its coordinates say, and its Stokes layer is exchanged for the child's at time
+// 0. That is an estimate, so if nothing holds the field in place, it is moved onto a wave instead.
+void meet_place_and_walls(const Case& parent, double time, InPlane first, bool keeps_place,
+                          const Case& child, Conversion& conversion) {
   const terms::Traits traits = terms::traits_of(parent);
   const Grid& grid = parent.grid;
-  const bool is_tied = traits.tied_in_x;
-  // A flow that millrace began is alike at every x, but a stored start may have held a wake or a
-  // spot. A user may also have added one to a file, as a new scalar or ahead of a new obstacle.
-  const bool may_be_edited = terms::traits_of(child).tied_in_x ||
-                             std::ranges::any_of(child.scalars, [&](const ScalarSettings& scalar) {
-                               return !stored_name_of(scalar, child, scalar_names(parent));
-                             });
-  if (is_tied || parent.initial.is_stored() || may_be_edited)
-    conversion.shift = shift_into_place(first[0], grid.lx, grid.dx(), is_tied);
+  conversion.shift = shift_into_place(first[0], grid.lx, grid.dx(), traits.tied_in_x);
   conversion.shift_in_z = shift_into_place(first[1], grid.lz, grid.dz(), traits.tied_in_z);
   if (!walls_oscillate_alike(parent, child)) return;
-  StokesLayer before = layer_of_walls(parent, time), after = layer_of_walls(child, 0);
-  const bool is_as_long = std::abs(before.wavenumber) == std::abs(after.wavenumber);
-  // The child's layer is laid before the stored box is repeated.
-  constexpr double kRoundingOfPhase = 0.01;
-  if (is_tied && !is_as_long && grid.lx != child.grid.lx &&
-      std::abs(std::remainder(after.wavenumber * grid.lx, kFullTurn)) > kRoundingOfPhase)
-    return;
-  if (is_tied || !has_wall_wave(parent)) return exchange_layers(before, after, child, conversion);
-  // A sine that runs the other way, or has the other sign, is the same half a wave further on.
-  const bool opposed =
-      (before.amplitude * before.wavenumber > 0) != (after.amplitude * after.wavenumber > 0);
-  conversion.shift = shift_onto_wave(
-      before.phase - before.wavenumber * first[0] + (opposed ? std::numbers::pi : 0),
-      before.wavenumber, conversion.shift);
-  // The layer that has been moved may still not be the child's, which must fit the stored box.
-  const double factor = conversion.factor * child.initial.scale.value_or(1);
-  const bool is_as_strong = std::abs(factor * before.amplitude) == std::abs(after.amplitude) &&
-                            before.frequency_over_viscosity == after.frequency_over_viscosity;
-  if (is_as_long ? is_as_strong : grid.lx != child.grid.lx) return;
+  StokesLayer before = layer_of_walls(parent, time);
+  const StokesLayer after = layer_of_walls(child, 0);
+  if (traits.tied_in_x) return exchange_layers(before, after, child, conversion);
+  if (!keeps_place && share_wavelength(parent, child)) {
+    // A sine that runs the other way, or has the other sign, is the same half a wave further on.
+    const bool opposed =
+        (before.amplitude * before.wavenumber > 0) != (after.amplitude * after.wavenumber > 0);
+    conversion.shift = shift_onto_wave(
+        before.phase - before.wavenumber * first[0] + (opposed ? std::numbers::pi : 0),
+        before.wavenumber, conversion.shift);
+    const double factor = conversion.factor * child.initial.scale.value_or(1);
+    if (std::abs(factor * before.amplitude) == std::abs(after.amplitude) &&
+        before.frequency_over_viscosity == after.frequency_over_viscosity &&
+        !(std::abs(factor * after.drift / before.drift - 1) > kPositionRounding))
+      return;
+  }
   before.phase -= before.wavenumber * (first[0] + conversion.shift);
   exchange_layers(before, after, child, conversion);
 }
@@ -297,14 +298,14 @@ MILLRACE_JSON(Conversion, factor, to_phase_0, mean_matrix, walls_before, uniform
               stokes_layers, shift, shift_in_z, stored_as)
 
 Conversion conversion_between(const Case& parent, double time, double first_x, const Case& child,
-                              double first_z, const WayBack& way_back) {
+                              double first_z, const WayBack& way_back, bool keeps_place) {
   const bool goes_back = can_take(way_back, parent, time, child);
   const double time_of_means = goes_back ? way_back.time : time;
   Conversion conversion =
       child.initial.scale ? Conversion{} : between_histories(parent, time_of_means, child);
   if (goes_back) conversion.to_phase_0 = way_back.changes;
   meet_place_and_walls(parent, has_wall_wave(parent) ? time : time_of_means, {first_x, first_z},
-                       child, conversion);
+                       keeps_place, child, conversion);
   meet_pulsation(parent, time_of_means, child, conversion);
   return conversion;
 }

@@ -37,9 +37,10 @@ MILLRACE_HAS_JSON(Conversion);
 
 // For a field of `parent` at `time`, whose first cell begins at `first_x` and `first_z` in the
 // walls' frame. With an initial.scale, which is applied afterwards, it only brings the field into
-// its place and phase.
+// its place and phase. One that `keeps_place` is not moved onto a wave on the walls.
 Conversion conversion_between(const Case& parent, double time, double first_x, const Case& child,
-                              double first_z = 0, const WayBack& way_back = {});
+                              double first_z = 0, const WayBack& way_back = {},
+                              bool keeps_place = false);
 
 // For a field of which nothing else is known. It is taken to be of the child's own time 0.
 Conversion conversion_of_foreign(const Grid& from, double first_x, double first_z,

@@ -54,10 +54,13 @@ void tell_of_additions(const Conversion& c, const Case& child, Sentences& change
   tell(c.through, "A parabola is added, with a mean of {}");
 }
 
-void tell_of_place_and_phase(const Conversion& c, const Case& child, Sentences& changes) {
+void tell_of_place_and_phase(const Conversion& c, const Grid& from, const Case& child,
+                             Sentences& changes) {
   const bool follows_wave =
       has_wall_wave(child) && std::ranges::all_of(c.stokes_layers, &StokesLayer::is_pulsation);
-  if (c.shift != 0)
+  // A grid moves with its flow. To roll whole cells back changes neither a value nor its place.
+  const bool is_rolled = std::abs(std::remainder(c.shift / from.dx(), 1)) < kPositionRounding;
+  if (c.shift != 0 && (has_wall_wave(child) || !is_rolled))
     changes.push_back(fmt::format("It is moved by {:.4g} along x, {}", -c.shift,
                                   follows_wave ? "onto the walls' wave" : "into the walls' frame"));
   if (c.shift_in_z != 0)
@@ -110,7 +113,7 @@ StartReport report_on(const Conversion& conversion, const Grid& from, const Case
   tell_of_speed(conversion, report.changes);
   tell_of_turn(conversion, report.changes);
   tell_of_additions(conversion, child, report.changes);
-  tell_of_place_and_phase(conversion, child, report.changes);
+  tell_of_place_and_phase(conversion, from, child, report.changes);
   report.is_converted = !report.changes.empty();
   if (child.initial.scale.value_or(1) != 1)
     report.changes.push_back(

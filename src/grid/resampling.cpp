@@ -24,6 +24,10 @@ double copies_to_fill(PeriodicAxis from, PeriodicAxis to) {
   return std::max(1.0, std::round(to.length / from.length));
 }
 
+double copies_along_x(const Grid& from, const Grid& to) {
+  return copies_to_fill({from.nx, from.lx}, {to.nx, to.lx});
+}
+
 double position_in_source(PeriodicAxis from, PeriodicAxis to, double position, bool is_exact) {
   const double copies = copies_to_fill(from, to);
   if (is_exact)

@@ -14,6 +14,7 @@ struct PeriodicAxis {
 
 // How often `from` is repeated to fill `to`.
 double copies_to_fill(PeriodicAxis from, PeriodicAxis to);
+double copies_along_x(const Grid& from, const Grid& to);
 
 // Whether the copies along each axis are alike. Otherwise each is stretched differently, since
 // identical ones would stay so for a long time.

@@ -28,7 +28,7 @@ void settle_walls(Grid& grid, bool may_be_open) {
 // With more copies, a position in them is no longer known to a small part of a cell.
 void require_fillable(const Grid& from, const Grid& to) {
   constexpr double kMostCopies = 1e6;
-  if (!(copies_to_fill({from.nx, from.lx}, {to.nx, to.lx}) <= kMostCopies &&
+  if (!(copies_along_x(from, to) <= kMostCopies &&
         copies_to_fill({from.nz, from.lz}, {to.nz, to.lz}) <= kMostCopies))
     fail<BadInput>(
         "a start's box of {:g} by {:g} would be repeated over {:.0f} times to fill {:g} by {:g}",

@@ -55,17 +55,17 @@ void start_from_stored(Simulation& simulation, const Assignment& assignment, Arr
   if (!means.empty() && is_held_to_flow_rate(settings))
     conversion = within_flow_rate(conversion, converted_bulk(conversion, field, means), field.grid,
                                   settings);
-  Converted converted(arrays, field.grid, field.frame_velocity, conversion, [&] {
+  Converted converted(arrays, field.grid, settings.grid, field.frame_velocity, conversion, [&] {
     if (means.empty()) fail("{} has no plane_means", start.id.text());
     return std::vector(means);
   });
 
   // A job that an earlier release accepted has no conversion, and follows the bulk velocity alone.
-  const FieldInfo from{.grid = field.grid,
+  const FieldInfo from{.grid = converted.grid(),
                        .bulk_velocity = assignment.conversion ? 0 : field.bulk_velocity};
   const auto on_this_grid = regridded(from, converted, settings);
   WholeLines lines(*on_this_grid, start, settings.grid, team);
-  Perturbed velocity(lines, field.grid, settings);
+  Perturbed velocity(lines, converted.grid(), settings);
   simulation.start_from(
       velocity, [&](std::string_view name) { return is_stored(conversion.stored_name(name)); });
 }

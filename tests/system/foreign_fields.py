@@ -1,6 +1,9 @@
 """What the tests of start fields from other programs and other cases share."""
 
+import math
+
 import h5py
+import numpy as np
 
 from cluster import millrace, write_case
 
@@ -18,6 +21,17 @@ def final_field(folder, **tables):
 def read(folder):
     with h5py.File(folder / "final.h5") as file:
         return {name: file[name][:] for name in file}
+
+
+def cells_moved(x):
+    """The nearest whole number, for a grid whose centres have come to `x`."""
+    moved = math.remainder(x[0] / (x[1] - x[0]) - 0.5, len(x))
+    return int(moved + math.copysign(0.45, moved))
+
+
+def in_place(field):
+    """Its velocity on the cells of a grid that has not moved, as a branch's has not."""
+    return {name: np.roll(field[name], cells_moved(field["x"]), 2) for name in "uvw"}
 
 
 def arrays(field):

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from cluster import Cluster, millrace, read_rows, write_case
-from foreign_fields import final_field
+from foreign_fields import final_field, in_place
 from test_maps import write
 from test_starts import ONE_STEP
 
@@ -132,7 +132,7 @@ DRIVES = {
 def test_a_field_is_brought_to_the_new_drive(follow, change):
     parent, child, factor, mean_of = DRIVES[change]
     before, children = follow(parent, child)
-    mean, fluctuations = parts(before)
+    mean, fluctuations = parts(in_place(before))
     for after in children:
         new_mean, new_fluctuations = parts(after)
         assert np.abs(new_mean - mean_of(mean, before["y"])).max() < 1e-6
@@ -143,7 +143,7 @@ def test_a_field_is_brought_to_the_new_drive(follow, change):
 def test_a_reversed_flow_is_turned_round_so_that_its_eddies_still_draw_on_it(follow):
     before, children = follow({}, {"flow": {"viscosity": 1 / 2800, "bulk_velocity": -1.0}},
                               turn_round=True)
-    turned = {name: before[name][:, ::-1, ::-1] for name in "uvw"}
+    turned = {name: in_place(before)[name][:, ::-1, ::-1] for name in "uvw"}
     exact = {"u": -np.roll(turned["u"], 1, 2), "v": turned["v"], "w": -np.roll(turned["w"], 1, 1)}
     for after in children:
         assert max(np.abs(after[name] - exact[name]).max() for name in "uvw") < 1e-6
@@ -421,18 +421,20 @@ def test_half_a_wave_is_not_laid_in_a_box_that_is_then_repeated(tmp_path):
     assert np.abs(child["w"].mean((1, 2))).max() < 1e-3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the parent's layer is only moved")
-@pytest.mark.parametrize("wavenumber", [-1.0, 0.5])
-def test_a_branch_has_the_layer_of_a_reversed_or_longer_wave(tmp_path, wavenumber):
-    final_field(tmp_path / "parent", **over_a_wave(1.0, time={"end_time": 12.6}))
-    settled = final_field(tmp_path / "settled", **over_a_wave(wavenumber, time={"end_time": 12.0}))
-    child = final_field(tmp_path / "child", **over_a_wave(wavenumber, **FROM_PARENT))
-    wanted, found = (field["w"][:, 0] @ np.exp(1j * wavenumber * field["x"]) / 16
-                     for field in (settled, child))
+@pytest.mark.parametrize("wavenumber, waves, rate", [
+    (-1.0, 1, 1.0), (0.5, 1, 1.0), (1.0, 1, -1.0), (0.8, 1, 1.0), (1.25, 3, 1.0), (0.5, 2, 1.0)])
+def test_a_branch_has_the_layer_of_a_reversed_or_longer_wave(
+        follow, tmp_path, wavenumber, waves, rate):
+    tables = over_a_wave(wavenumber, flow=LAMINAR["flow"] | {"bulk_velocity": rate})
+    tables["grid"]["size"][0] *= waves
+    tables["grid"]["cells"] = [32 * waves, 24, 8]
+    settled = final_field(tmp_path / "settled", **tables, time={"steps": 300, "dt": 0.04})
+    _, children = follow(over_a_wave(1.0, time={"end_time": 12.6}), tables, turn_round=True)
+    wanted, *found = (field["w"][:, 0] @ np.exp(1j * wavenumber * field["x"]) / (16 * waves)
+                      for field in (settled, *children))
     assert np.abs(found - wanted).max() < 0.02
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the field is moved onto the wave")
 def test_a_puff_that_is_added_over_a_wall_wave_lies_where_its_x_says(tmp_path):
     final_field(tmp_path / "parent", **over_a_wave(1.0, time={"end_time": 4.9}))
     with h5py.File(tmp_path / "parent/final.h5", "a") as file:
@@ -453,7 +455,6 @@ def test_a_plan_offers_no_mixed_precision_for_a_jump_that_it_cannot_serve(case):
     assert "not possible" in plan(0.001)
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells that a plain channel's field was edited")
 def test_a_jet_that_is_added_to_an_own_field_lies_where_its_x_says(case, tmp_path):
     millrace("run", case(**LAMINAR, grid=GRID, time=SOME_STEPS), "--out", tmp_path / "parent")
     with h5py.File(tmp_path / "parent/final.h5", "a") as file:

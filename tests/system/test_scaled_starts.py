@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
-from foreign_fields import GRID, final_field, read, sliding
+from foreign_fields import GRID, cells_moved, final_field, in_place, read, sliding
 from test_starts import ONE_STEP, write_field
 
 
@@ -88,6 +88,9 @@ def test_a_field_cut_from_a_series_meets_the_walls_phase_of_its_own_time(
         assert "x may be that of another field" in start(2, **tables, initial=own_time)
         series.isel(time=1).assign_coords(x=second.x, x_face=second.x_face).to_netcdf(
             tmp_path / "start", engine="h5netcdf")
+    else:
+        cells = cells_moved(first.x.values) - cells_moved(second.x.values)
+        whole = {name: np.roll(whole[name], cells, 2) for name in "uvw"}
     after = start(**tables, initial=own_time)
     assert max(np.abs(after[name] - whole[name]).max() for name in "uvw") < 1e-6
 
@@ -171,7 +174,7 @@ def test_a_gradient_between_sliding_walls_refuses_other_units(start, tmp_path, f
 
 @pytest.mark.parametrize("walls", [{}, {"bottom_velocity": [-3, 0], "top_velocity": [3, 0]}])
 def test_a_seed_moves_a_field_by_at_most_a_thousandth_of_the_bulk_velocity(tmp_path, walls):
-    before = final_field(tmp_path / "parent", grid=GRID, walls=walls, time={"steps": 2})
+    before = in_place(final_field(tmp_path / "parent", grid=GRID, walls=walls, time={"steps": 2}))
     after = final_field(tmp_path / "child", grid=GRID, walls=walls, time=ONE_STEP,
                         initial={"kind": "file", "path": "parent/final.h5", "seed": 2})
     assert 1e-4 < max(np.abs(after[name] - before[name]).max() for name in "uvw") < 1e-3

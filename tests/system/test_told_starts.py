@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from cluster import millrace
-from foreign_fields import GRID, final_field, read, sliding
+from foreign_fields import GRID, final_field, in_place, read, sliding
 from test_starts import ONE_STEP
 
 
@@ -22,7 +22,7 @@ def test_every_command_tells_how_a_jobs_field_is_scaled(start_cluster, case, tmp
     cluster = start_cluster(workers=1)
     parent = cluster.submit(case(**driven(1.0), time={"steps": 2}))
     cluster.wait_for(parent)
-    before = read(cluster.export(parent, tmp_path / "parent"))
+    before = in_place(read(cluster.export(parent, tmp_path / "parent")))
     path = case(**driven(10.0), time=ONE_STEP, initial={"kind": "job", "job": parent})
     at = "--cluster", tmp_path / "cluster"
     planned, submitted = millrace("plan", path, *at), millrace("submit", path, *at)

@@ -62,7 +62,10 @@ class CheckedField : public ArraySource {
         path_(path),
         settings_(std::move(settings)),
         stored_(found.arrays, path),
-        converted_(stored_, found.grid, 0, found.conversion, [this] { return plane_means(); }) {}
+        converted_(stored_, found.grid, settings_.grid, 0, found.conversion,
+                   [this] { return plane_means(); }) {}
+
+  const Grid& grid() const { return converted_.grid(); }
 
   void check_values() {
     try {
@@ -182,7 +185,7 @@ StartField open_start_field(const Path& path, const Case& settings) {
     StartReport report = report_on(found.conversion, found.grid, settings);
     report.changes.insert(report.changes.begin(), found.changes.begin(), found.changes.end());
     report.is_converted = report.is_converted || found.has_left_its_frame;
-    return {found.grid,    field,  [field] { field->check_values(); },
+    return {field->grid(), field,  [field] { field->check_values(); },
             found.scalars, report, found.arrays->heights_at_once()};
   } catch (const std::runtime_error& error) {
     refuse(path, error);

@@ -166,7 +166,7 @@ class FieldFile : public StoredVelocity {
       const double time = needs_time ? own_time(settings) : 0;
       if (has_wall_wave(*parent) && has_wall_wave(settings)) require_own_x(*parent, time, first_x);
       return conversion_between(*parent, time, first_x, settings, first_z,
-                                way_back(time, grid, *parent));
+                                way_back(time, grid, *parent), has_added_scalar(*parent, settings));
     }
     if (settings.initial.field_time)
       fail("it carries no case of millrace's, so initial.field_time has no effect; remove it");
@@ -178,6 +178,14 @@ class FieldFile : public StoredVelocity {
   }
 
  private:
+  // One that its own case lacks was put there by a user, who has chosen its place.
+  bool has_added_scalar(const Case& parent, const Case& settings) const {
+    return std::ranges::any_of(settings.scalars, [&](const ScalarSettings& scalar) {
+      const auto name = stored_name_of(scalar, settings, names_for(scalar));
+      return name && std::ranges::count(parent.scalars, *name, &ScalarSettings::name) == 0;
+    });
+  }
+
   // A library for netCDF leaves these marks, and millrace does not.
   bool is_saved_again() const {
     const auto y = file_.find("y");
