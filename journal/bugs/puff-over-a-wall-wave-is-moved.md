@@ -12,4 +12,5 @@ A branch that only names a new scalar is still moved exactly.
 **Test.** `test_a_puff_that_is_added_over_a_wall_wave_lies_where_its_x_says`.
 
 **Left.** An edit of the file's own arrays moves with the flow and the wave, which continues the edited flow exactly, and the conversion says how far.
-Holding it in place would [part it from an unedited twin](edited-own-field-is-moved-along-x.md).
+Holding it in place would [part it from an unedited twin](edited-own-field-is-moved-along-x.md). `test_a_jet_over_a_wall_wave_lies_where_its_x_says`
+holds the remedy, and expects the rest to fail.

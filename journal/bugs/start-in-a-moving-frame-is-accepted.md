@@ -16,3 +16,6 @@ not theirs. The first try refused a coarse Ekman layer, which overshoots, so und
 agree on it. Along x, u must also run past the walls, with no flow rate to make up for it. Along z, the bulk must move
 about as fast: without that, a sine that did not quite meet its walls was refused. Asking for a level w missed real fields. Where they disagree, the same values
 are a sound field on coarse cells. `test_a_field_in_a_slow_frame_is_refused` has both sides, and expects the last to fail.
+
+No rule can find every frame: it adds a constant, so only the mean profile's end at the wall shows it. On that test's 24 cells, four sound fields
+led to between -0.0058 and 0.0045 there, by polynomials through two to seven planes. Its frame is 0.008, and half of that would lie among them.

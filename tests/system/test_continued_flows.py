@@ -444,6 +444,17 @@ def test_a_puff_that_is_added_over_a_wall_wave_lies_where_its_x_says(tmp_path):
     assert place_of(child["c"][12, 0], child["x"], 2 * np.pi) == pytest.approx(1, abs=0.11)
 
 
+@pytest.mark.parametrize("steps", [100, pytest.param(122, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing tells it from the flow, which is moved"))])
+def test_a_jet_over_a_wall_wave_lies_where_its_x_says(tmp_path, steps):
+    """The first is after a whole number of periods, as the manual advises."""
+    final_field(tmp_path / "parent", **over_a_wave(1.0, time={"steps": steps, "dt": 0.04}))
+    with h5py.File(tmp_path / "parent/final.h5", "a") as file:
+        file["w"][12] += 0.5 * np.cos(file["x"][:] - 1)
+    child = final_field(tmp_path / "child", **over_a_wave(1.0, **FROM_PARENT))
+    assert place_of(child["w"][12, 0], child["x"], 2 * np.pi) == pytest.approx(1, abs=0.11)
+
+
 def test_a_plan_offers_no_mixed_precision_for_a_jump_that_it_cannot_serve(case):
     def plan(duration):
         return millrace("plan", case(
