@@ -7,10 +7,9 @@
 **Cause.** A shard took its holders from the next 24 of the ring, of which the larger rack had too many. The rule for deletions took that for the
 best possible.
 
-**Fix.** It looks at up to twice as many workers as it needs, if that lets it survive a further rack. There must be some bound: with racks of 1,000,
-1,000, 5, 5 and 5, fifteen workers would otherwise hold a fragment of every shard. So a rack that grows to over about five times the others still
-costs the second rack, as `status` shows.
+**Fix.** At first every shard looked at twice as many workers, which [filled small racks](small-racks-fill-and-stop-a-job-that-fits.md), and still
+lost the rack once one was five times the others. Now only a job that has had the rack looks further, up to 16 times as far, for [spare room](../spare-room.md).
 
-**Test.** `WideCode.WorkersThatAreAddedToOneRackCostNoRack`.
+**Test.** `WideCode.WorkersThatAreAddedToOneRackCostNoRack`, `SpareRoom.ARackThatGrowsTenfoldCostsNoRack` and `RepairsRegainTheRacksThatOnlyItGives`.
 
-**Cost.** Workers in the smaller racks hold up to twice their share.
+**Cost.** Workers in the smaller racks hold and receive more than their share of that job.

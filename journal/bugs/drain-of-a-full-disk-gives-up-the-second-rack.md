@@ -6,7 +6,7 @@
 
 **Cause.** The rule for fallbacks counted a drained worker only if the job's last save was on it.
 
-**Fix.** For racks beyond the first, it counts every drained worker that is up, as repairs and joins do. New saves still survive only one rack, and the fallback goes once that worker is stopped.
+**Fix.** For racks beyond the first, it counts every drained worker that is up, as repairs and joins do. Without [spare room](../spare-room.md), new saves survive only one rack, and the fallback goes once that worker is stopped.
 
 **Test.** `WideCode.ASaveThatSurvivesTwoRacksStaysWhileTheWorkerThatTheyHangOnIsDrained`.
 

@@ -8,6 +8,11 @@
 
 **Fix.** When a save has found no room, a fallback counts for one rack at most. The log says that it was let go.
 
-**Test.** `WideCode.NoSaveWaitsForRoomThatOnlyASecondRackTakes`.
+That came too late in two cases, both shown on real workers with 1.03 times the planned disk. An extended job has no save that could fail, and stayed
+queued for ten minutes. And a job with probes, whose saves are required, filled every disk, and then committed saves that survived no loss at all. So the
+fallback now goes at once when a job cannot start, and at a commit that leaves one of the job's disks without room for two more saves.
+
+**Test.** `WideCode.NoSaveWaitsForRoomThatOnlyASecondRackTakes`, `SpareRoom.NoExtendedJobWaitsForRoomThatOnlyASecondRackTakes` and
+`AFallbackForASecondRackGoesBeforeASaveFillsTheDisks`.
 
 **Cost.** Such a job survives one rack until the worker returns.

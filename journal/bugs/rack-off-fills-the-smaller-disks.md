@@ -6,6 +6,8 @@
 
 **Cause.** Only a majority of the disks is asked for room before data is coded anew.
 
-**Fix.** None has been tried.
+**Fix.** Each disk that gets a fragment of the new code must have [spare room](../spare-room.md), unless full protection hangs on it.
 
-**Test.** `WideCode.KnownIssueNothingIsCodedAnewOntoTheDisksThatAreHalfFull`.
+**Test.** `SpareRoom.NothingIsCodedAnewOntoTheDisksThatAreHalfFull`.
+
+**Cost.** With under 13 such disks, the data survives fewer than six workers until the rack is back.

@@ -14,7 +14,10 @@ a repair has overtaken cannot leave a copy counted. A backup's manifests can now
 
 A model that then tested restores found two more effects. `node remove` accepted the absent workers to which data had moved since the backup, and
 deleted copies counted as damage. A worker that has not told its files may now have any dataset from before a restore, and the first check
-after one blames nobody. Leftovers still stay on a removed worker that returns (`Leftovers.KnownIssue*`).
+after one blames nobody.
+
+A removed worker that returned kept its leftovers, since it was no former holder any more. Its first list of datasets now marks it for clearing.
+Making it a former holder again was tried first, but a drain then let go of files that the records knew nothing of (`UnknownFiles`).
 
 **Test.** `Drains.TheyFreeTheRoomOfTheCopiesThatWereMoved`, `Leftovers.*`, and `test_the_copies_that_a_drain_has_replaced_are_deleted`.
 

@@ -6,6 +6,9 @@
 
 **Cause.** The wide code's protection is taken for the best that is possible.
 
-**Fix.** None has been tried.
+**Fix.** A job's saves keep the racks that it has had, with 8 + 5 fragments if they must, in [spare room](../spare-room.md). Even shares on
+those 23 workers survive only one rack, so the test has other racks.
 
-**Test.** `WideCode.KnownIssueTheTwentyFourth...`.
+**Test.** `SpareRoom.TheTwentyFourthWorkerCostsNoRack`.
+
+**Cost.** Such a job may store 2.63 times its save, for 2.33.

@@ -3,6 +3,7 @@
 #include "saving/placement.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <numeric>
 #include <unordered_map>
@@ -19,8 +20,6 @@ constexpr Index kMostLopsided = 16;
 // A wide code's holders are the best spread among this many more nodes. That evens out racks which
 // lack a few machines, and no node holds over a fifth more than its share for it.
 constexpr Index kSpareCandidates = 4;
-// To survive a further rack, a node may hold up to this many times its share.
-constexpr Index kMostShares = 2;
 
 constexpr Index kAbsent = -1;
 
@@ -121,49 +120,80 @@ Index racks_to_lose(const Census& census, std::span<const Index> nodes, Index sp
   return racks;
 }
 
-// Takes one owner's holders from the nodes that follow it.
+// One owner's holders, taken from the nodes that follow `start` on the ring.
 class HolderChoice {
  public:
   // The owner can be absent while its rack is not.
-  HolderChoice(const Census& census, Index owner, Index rack)
-      : census_(census), owner_(owner), rack_(rack) {
+  HolderChoice(const Census& census, std::span<const Index> ring, Index start, Index owner,
+               Index rack)
+      : census_(census), ring_(ring), start_(start), owner_(owner), rack_(rack) {
     if (census.is_large() && census.size() > kWidenedCode.fragments()) {
       count_for(kWideCode);
       if (!is_wide()) count_for(kWidenedCode);
     }
     if (data_fragments() <= 1) count_for(kNarrowCode);
+    take(count_ + (is_wide() ? kSpareCandidates : 0), [](Index /*node*/) { return true; });
+    while (std::ssize(holders_) > count_)
+      holders_.erase(holders_.begin() + last_of_fullest_rack(holders_));
   }
 
   Index data_fragments() const { return count_ == 0 ? 0 : std::max<Index>(count_ - parity_, 1); }
+  const std::vector<Index>& holders() const { return holders_; }
 
-  // Where racks differ in size, it looks further only if that lets the shard survive more of them.
-  std::vector<Index> holders(std::span<const Index> ring, Index start) const {
-    std::vector<Index> near = best_among(ring, start, count_ + (is_wide() ? kSpareCandidates : 0));
-    const Index racks = racks_to_lose(census_, near, parity_);
-    if (!could_take_more_than(racks)) return near;
-    std::vector<Index> far = best_among(ring, start, kMostShares * count_);
-    return racks_to_lose(census_, far, parity_) > racks ? far : near;
+  bool survives(Index racks) const {
+    std::vector<Index> outside = holders_;
+    std::erase_if(outside, [&](Index node) { return census_.rack_of(node) == rack_; });
+    return racks_to_lose(census_, outside, std::ssize(outside) - data_fragments()) >= racks;
+  }
+
+  // Takes so many shards' worth from each node's room, in this one's places.
+  void charge(std::vector<double>& room, double shards) const {
+    if (owner_ != kAbsent) room[owner_] -= shards;
+    for (const Index node : holders_) room[node] -= shards / static_cast<double>(data_fragments());
+  }
+
+  // Chooses again, with fewer fragments if it must. It is of no use if that fails.
+  bool stretch(Index racks, std::vector<double>& room) {
+    charge(room, -1);
+    bool is_done = spread_for(racks, room, std::vector(holders_));
+    if (!is_done && is_wide()) {
+      count_for(kWidenedCode);
+      is_done = spread_for(racks, room, {});
+    }
+    charge(room, 1);
+    return is_done;
   }
 
  private:
   bool is_wide() const { return count_ == kWideCode.fragments(); }
 
-  // Whether the fragments, if spread evenly, would outlast the loss of so many other racks.
-  bool could_take_more_than(Index racks) const {
-    const Index others = census_.racks() - (rack_ == kAbsent ? 0 : 1);
-    return mates_ == 0 && others > 0 &&
-           racks * (count_ / others) + std::min(racks, count_ % others) <= parity_;
+  void take(Index wanted, const auto& suits) {
+    holders_.clear();
+    Index looks = kMostLopsided * wanted;
+    for (Index turn = 0, mates = 0;
+         turn < std::ssize(ring_) && std::ssize(holders_) < wanted && looks > 0; ++turn) {
+      const Index node = ring_[(start_ + turn) % std::ssize(ring_)];
+      if (node == owner_ || (census_.rack_of(node) == rack_ && mates++ >= mates_)) continue;
+      --looks;
+      if (suits(node)) holders_.push_back(node);
+    }
   }
 
-  std::vector<Index> best_among(std::span<const Index> ring, Index start, Index wanted) const {
-    std::vector<Index> nodes;
-    nodes.reserve(wanted);
-    for (Index turn = 0, mates = 0; turn < std::ssize(ring) && std::ssize(nodes) < wanted; ++turn)
-      if (const Index node = ring[(start + turn) % std::ssize(ring)];
-          node != owner_ && (census_.rack_of(node) != rack_ || mates++ < mates_))
-        nodes.push_back(node);
-    while (std::ssize(nodes) > count_) nodes.erase(nodes.begin() + last_of_fullest_rack(nodes));
-    return nodes;
+  // The fragments that it can do without are shared among the racks that may go with the owner's.
+  // Those nodes that would hold a fragment `anyway` need no room for it.
+  bool spread_for(Index racks, const std::vector<double>& room, const std::vector<Index>& anyway) {
+    const Index most = (parity_ - mates_) / (racks - 1);
+    Index with_one_more = (parity_ - mates_) % (racks - 1);
+    std::map<Index, Index> in_rack;
+    take(count_, [&](Index node) {
+      if (room[node] * static_cast<double>(data_fragments()) < 1 &&
+          std::ranges::count(anyway, node) == 0)
+        return false;
+      const Index rack = census_.rack_of(node);
+      const Index before = in_rack[rack]++;
+      return rack == rack_ || before < most || (before == most && with_one_more-- > 0);
+    });
+    return std::ssize(holders_) == count_ && survives(racks);
   }
 
   void count_for(Code code) {
@@ -190,12 +220,28 @@ class HolderChoice {
   }
 
   const Census& census_;
+  std::span<const Index> ring_;
+  Index start_;
   Index owner_;
   Index rack_;
   Index count_ = 0;
   Index parity_ = 0;
   Index mates_ = 0;  // the most holders that may share the owner's rack
+  std::vector<Index> holders_;
 };
+
+// All or none, since a dataset is only as safe as its weakest shard.
+void stretch_all(const Census& census, const Stretch& stretch, std::vector<HolderChoice>& choices) {
+  const auto will_do = [&](const HolderChoice& choice) { return choice.survives(stretch.racks); };
+  if (stretch.racks <= 1 || std::ranges::all_of(choices, will_do)) return;
+  std::vector<double> room(census.size());
+  for (Index node = 0; node < census.size(); ++node) room[node] = stretch.room(census.name(node));
+  for (const HolderChoice& choice : choices) choice.charge(room, 1);
+  std::vector<HolderChoice> stretched = choices;
+  for (HolderChoice& choice : stretched)
+    if (!will_do(choice) && !choice.stretch(stretch.racks, room)) return;
+  choices.swap(stretched);
+}
 
 Protection protection_on(const Census& census, const Placement& placement) {
   const Index owner = census.find(placement.owner);
@@ -218,7 +264,8 @@ Protection protection_on(const Census& census, const Placement& placement) {
 
 std::vector<Placement> place_shards(std::span<const NodeName> owners,
                                     std::span<const StorageNode> nodes,
-                                    std::span<const StorageNode> others, Index cluster_size) {
+                                    std::span<const StorageNode> others, Index cluster_size,
+                                    const Stretch& stretch) {
   const Census census(nodes, cluster_size);
   const auto rack_of_other = [&](const NodeName& name) {
     const auto found = std::ranges::find(others, name, &StorageNode::name);
@@ -228,16 +275,24 @@ std::vector<Placement> place_shards(std::span<const NodeName> owners,
   std::vector<Index> place_in_ring(ring.size());
   for (Index place = 0; place < census.size(); ++place) place_in_ring[ring[place]] = place;
 
+  std::vector<HolderChoice> choices;
+  choices.reserve(owners.size());
+  for (const NodeName& name : owners) {
+    const Index owner = census.find(name);
+    if (owner == kAbsent)
+      choices.emplace_back(census, ring, std::ssize(choices), owner, rack_of_other(name));
+    else
+      choices.emplace_back(census, ring, place_in_ring[owner], owner, census.rack_of(owner));
+  }
+  stretch_all(census, stretch, choices);
+
   std::vector<Interned<NodeName>> names(nodes.size());  // of those that have been chosen
   std::vector<Interned<NodeName>> holders;
   std::vector<Placement> placements;
   for (const NodeName& name : owners) {
-    const Index owner = census.find(name);
-    const Index rack = owner == kAbsent ? rack_of_other(name) : census.rack_of(owner);
-    const HolderChoice choice(census, owner, rack);
+    const HolderChoice& choice = choices[placements.size()];
     holders.clear();
-    for (const Index node :
-         choice.holders(ring, owner == kAbsent ? std::ssize(placements) : place_in_ring[owner])) {
+    for (const Index node : choice.holders()) {
       if (names[node].get().empty()) names[node] = Interned<NodeName>(census.name(node));
       holders.push_back(names[node]);
     }
@@ -313,15 +368,24 @@ Protection protection_of(std::span<const Placement> placements,
 }
 
 // It places a shard for every node, and each save asks about the same nodes, so answers are kept.
-Index racks_for_any_owner(std::span<const StorageNode> nodes, Index cluster_size) {
+Index racks_for_any_owner(std::span<const StorageNode> nodes, Index cluster_size, Index most,
+                          const std::vector<NodeName>& cramped) {
   constexpr std::size_t kMostAnswers = 16;
-  thread_local std::map<std::pair<Index, std::vector<StorageNode>>, Index> answers;
-  std::pair question(cluster_size, std::vector(nodes.begin(), nodes.end()));
+  std::tuple question(cluster_size, most, std::vector(nodes.begin(), nodes.end()), cramped);
+  thread_local std::map<decltype(question), Index> answers;
   if (const auto known = answers.find(question); known != answers.end()) return known->second;
   if (answers.size() == kMostAnswers) answers.clear();
   std::vector<NodeName> owners(nodes.size());
   std::ranges::transform(nodes, owners.begin(), &StorageNode::name);
-  const Index racks = protection_of(place_shards(owners, nodes, {}, cluster_size), nodes).racks;
+  const auto room = [&](const NodeName& node) {
+    return std::ranges::binary_search(cramped, node) ? 0 : std::numeric_limits<double>::infinity();
+  };
+  const auto racks_with = [&](Index wanted) {
+    return protection_of(place_shards(owners, nodes, {}, cluster_size, {wanted, room}), nodes)
+        .racks;
+  };
+  Index racks = racks_with(most);
+  while (--most > racks) racks = racks_with(most);
   answers.emplace(std::move(question), racks);
   return racks;
 }

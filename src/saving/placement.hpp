@@ -30,13 +30,20 @@ struct StorageNode {
   auto operator<=>(const StorageNode&) const = default;
 };
 
+// Leave to give nodes more than their even share, so that shards survive so many racks.
+struct Stretch {
+  Index racks = 0;
+  std::function<double(const NodeName&)> room;  // in shards, for all that such a node then holds
+};
+
 // One placement for each owner, with holders spread evenly over `nodes` and outside the owner's
 // rack, in the best code that they allow. An owner that is not among `nodes`, as when its disk is
 // full, has its rack looked up in `others`. `cluster_size` also counts the workers that are away.
+// `stretch` is used only if even shares fall short of it, and every shard can be brought up to it.
 std::vector<Placement> place_shards(std::span<const NodeName> owners,
                                     std::span<const StorageNode> nodes,
                                     std::span<const StorageNode> others = {},
-                                    Index cluster_size = 0);
+                                    Index cluster_size = 0, const Stretch& stretch = {});
 
 bool is_readable(const Placement& placement, const std::function<bool(const NodeName&)>& is_up);
 
@@ -74,7 +81,9 @@ std::vector<std::optional<Protection>> protection_if_whole(std::span<const Shard
                                                            std::span<const StorageNode> nodes);
 // The least over all the shards, counting only copies on `nodes`.
 Protection protection_of(std::span<const Placement> placements, std::span<const StorageNode> nodes);
-// The racks that a shard placed on `nodes` survives, whichever of them owns it.
-Index racks_for_any_owner(std::span<const StorageNode> nodes, Index cluster_size);
+// The racks that a shard placed on `nodes` survives, whichever of them owns it. It is stretched up
+// to `most` if it can be, over all nodes but the `cramped`, which are sorted.
+Index racks_for_any_owner(std::span<const StorageNode> nodes, Index cluster_size, Index most = 0,
+                          const std::vector<NodeName>& cramped = {});
 
 }  // namespace millrace::inline saving

@@ -114,9 +114,15 @@ class Planner {
     const std::vector<NodeName> owners = possible_owners();
     for (const std::vector<NodeName>& dropped : ways_to_leave())
       for (const Code code : possible_codes())
-        for (const NodeName& owner : owners)
-          if (best_merit_ < merit_of(goal_, {.data_fragments = code.data}) && !has(dropped, owner))
-            weigh(evened_out(build(owner, code, dropped)));
+        for (const NodeName& owner : owners) {
+          if (has(dropped, owner)) continue;
+          const bool recodes = is_new_code(code.data);
+          if (recodes && std::ssize(means_.roomy) >= code.fragments() &&
+              could_gain(code.data, true))
+            weigh(evened_out(build(owner, code, dropped, true), true));
+          if (could_gain(code.data, false))
+            weigh(evened_out(build(owner, code, dropped, false), false));
+        }
     return best_;
   }
 
@@ -152,15 +158,23 @@ class Planner {
         placement, [&](const NodeName& node) { return is_leaving(means_.sites, node); }));
   }
 
+  bool is_new_code(Index k) const {
+    return named_.data_fragments > 1 && k != named_.data_fragments;
+  }
+
+  bool is_roomy(const NodeName& node) const {
+    return std::ranges::binary_search(means_.roomy, node);
+  }
+
   // Replaced fragments stay for a while. So a shard that has some is coded anew only for what is
   // kept, and into few data fragments, which take the most room, only for full protection.
-  Merit merit_of(const Protection& protection, const Placement& placement) const {
+  Merit merit_of(const Protection& protection, const Placement& placement,
+                 bool has_room = true) const {
     Protection wanted = weakest(protection, goal_);
     const Index k = placement.data_fragments;
-    if (named_.data_fragments > 1 && k != named_.data_fragments)
+    if (is_new_code(k))
       wanted =
-          weakest(wanted, k < kWidenedCode.data || !means_.has_room_to_recode ? kFullProtection
-                                                                              : means_.most_kept);
+          weakest(wanted, k < kWidenedCode.data || !has_room ? kFullProtection : means_.most_kept);
     const auto up_to = [&](const Protection& most) {
       const Protection counted = weakest(wanted, most);
       return Level(counted.workers, counted.racks);
@@ -173,6 +187,10 @@ class Planner {
     return best_merit_ == merit_of(goal_, {.data_fragments = named_.data_fragments});
   }
 
+  bool could_gain(Index k, bool has_room) const {
+    return best_merit_ < merit_of(goal_, {.data_fragments = k}, has_room);
+  }
+
   // That is not done for a second rack, or all whole shards would crowd into the smallest.
   bool moves_a_settled_shard(const Placement& placement) const {
     return copy_on(sound_, placement.owner) != CopyKind{} && !sound_.owner.empty() &&
@@ -183,14 +201,15 @@ class Planner {
     // A new shape is of no use with empty places, since a narrower one would do better.
     const Index k = placement.data_fragments;
     if (k > 1 && k != named_.data_fragments && has(placement.holders, "")) return;
+    const bool has_room = std::ranges::all_of(placement.holders,
+                                              [&](const NodeName& node) { return is_roomy(node); });
     // Where there are workers enough for its own code, another could only keep a second rack.
-    if (!means_.has_room_to_recode && named_.data_fragments > 1 && k != named_.data_fragments &&
-        kept_.racks > 1 && present_ >= kFullProtection &&
+    if (!has_room && is_new_code(k) && kept_.racks > 1 && present_ >= kFullProtection &&
         means_.targets.size() > named_.holders.size())
       return;
     Protection protection = protection_at(placement, means_.sites);
     if (moves_a_settled_shard(placement)) protection = up_to_one_rack(protection);
-    const Merit merit = merit_of(protection, placement);
+    const Merit merit = merit_of(protection, placement, has_room);
     if (protection.workers < 0 || !(protection >= kept_) || merit <= best_merit_) return;
     best_merit_ = merit;
     best_ = trimmed(placement);
@@ -264,7 +283,13 @@ class Planner {
     }
   }
 
-  Placement build(const NodeName& owner, Code code, const std::vector<NodeName>& dropped) const {
+  bool can_hold(const Placement& placement, const NodeName& node, bool only_roomy) const {
+    return !copy_on(placement, node) && (!only_roomy || is_roomy(node)) &&
+           means_.can_send(placement.owner, node);
+  }
+
+  Placement build(const NodeName& owner, Code code, const std::vector<NodeName>& dropped,
+                  bool only_roomy) const {
     const Index k = code.data;
     const Index whole_copies = std::max(up_to_full(goal_).workers, kept_.workers);
     Placement placement = empty_placement(owner, code);
@@ -273,7 +298,7 @@ class Planner {
       return has(holders, "") && (k > 1 || count_named(holders) < whole_copies);
     };
     const auto can_take = [&](const NodeName& node) {
-      return !copy_on(placement, node) && means_.can_send(owner, node);
+      return can_hold(placement, node, only_roomy);
     };
     const auto is_outside = [&](const NodeName& node) {
       return !node.empty() && rack_of(means_.sites, node) != rack_of(means_.sites, owner);
@@ -304,7 +329,7 @@ class Planner {
   }
 
   // Moves one copy out of the owner's rack, or else the fullest, to the rack that has the fewest.
-  bool move_to_emptier_rack(Placement& placement) const {
+  bool move_to_emptier_rack(Placement& placement, bool only_roomy) const {
     std::map<std::string, Index> in_rack;
     const auto crowding = [&](const NodeName& node) {
       return node.empty() ? 0 : in_rack[rack_of(means_.sites, node)];
@@ -318,9 +343,7 @@ class Planner {
     const NodeName* to = nullptr;
     for (std::size_t turn = 0; turn < means_.targets.size() && fewest > 0; ++turn) {
       const NodeName& node = target(turn);
-      if (crowding(node) >= fewest || copy_on(placement, node) ||
-          !means_.can_send(placement.owner, node))
-        continue;
+      if (crowding(node) >= fewest || !can_hold(placement, node, only_roomy)) continue;
       fewest = crowding(node);
       to = &node;
     }
@@ -329,10 +352,12 @@ class Planner {
   }
 
   // With only those moves that let it survive more racks.
-  Placement evened_out(Placement placement) const {
+  Placement evened_out(Placement placement, bool only_roomy) const {
     if (goal_.racks <= 1) return placement;
     Index racks = protection_at(placement, means_.sites).racks;
-    for (Placement moved = placement; racks < goal_.racks && move_to_emptier_rack(moved);)
+    for (Placement moved = placement;
+         racks < goal_.racks &&
+         move_to_emptier_rack(moved, only_roomy || racks >= means_.racks_of_even_shares);)
       if (const Index now = protection_at(moved, means_.sites).racks; now > racks) {
         racks = now;
         placement = moved;

@@ -31,7 +31,10 @@ struct Means {
   std::function<bool(const NodeName& owner, const NodeName& holder)> can_send;
   Protection goal;                         // more than this is not worth a repair
   Protection most_kept = kFullProtection;  // up to this, nothing that the shard has is given up
-  bool has_room_to_recode = true;          // for more than full protection
+  // Sorted; the targets that have room to spare. Only they serve to code a shard anew for more than
+  // full protection, or to move its copies for more racks than even shares would survive.
+  std::span<const NodeName> roomy = targets;
+  Index racks_of_even_shares = goal.racks;
 };
 
 // Nothing if the placement has no place for that node.

@@ -1,6 +1,5 @@
 // A worker that is shown as drained can be turned off.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "leader/couriers.hpp"
 #include "leader/running_job.hpp"
@@ -206,15 +205,14 @@ TEST_F(Leftovers, RestoredRecordsKeepTheAbsentWorkersThatMayHaveTakenTheirPlace)
   EXPECT_THAT(world.ask("remove", "w0006").body.value("error", ""), HasSubstr("not been rebuilt"));
 }
 
-// Expected to fail. It returns as a new worker, which no manifest has among its former holders.
-TEST_F(Leftovers, KnownIssueTheyGoFromARemovedWorkerThatReturns) {
+TEST_F(Leftovers, TheyGoFromARemovedWorkerThatReturns) {
   world.crash(world.machine(0));
   world.run_for(30);
   ASSERT_EQ(world.ask("remove", "w0000").status, 200);
   world.machines.start(world.machine(0));
   world.run_for(100);
-  const Index files = count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(files, 0), "files");
+  EXPECT_EQ(count(), 0);
+  EXPECT_TRUE(world.machines.is_whole(save()));
 }
 
 struct DrainsAndUploads : testing::Test {

@@ -1,49 +1,16 @@
 // A large cluster's saves have the wide code, keep it, and hold nothing up for it.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/state/records.hpp"
 #include "cluster/leader/state/shard_table.hpp"
 #include "leader/protection_audit.hpp"
 #include "leader/weak_saves.hpp"
+#include "leader/wide_job.hpp"
 #include "saving/rebuilding.hpp"
 
 namespace millrace::model {
 namespace {
-
-struct WideJob {
-  WideJob(Index workers, Index ranks, Index steps = 10, Index racks = 0)
-      : world(workers, 1, racks), job(world.submit(small_case(ranks, steps))) {
-    world.run_until([&] { return world.seen[job].saved_step >= 10; }, 60);
-    world.run_for(15);
-  }
-
-  Json protection() { return world.status(job)["protection"]; }
-  const Manifest& manifest() const { return world.store.manifests.rbegin()->second; }
-  void destroy_copies(std::size_t count) {
-    const std::vector<NodeName> nodes = nodes_of(manifest().shards[0].placement);
-    for (const NodeName& node : std::span(nodes).first(count)) {
-      world.crash(world.machines.all.at(node));
-      world.machines.wipe(world.machines.all.at(node));
-    }
-  }
-  void drain(Range numbers) {
-    for (Index n = numbers.begin; n < numbers.end; ++n)
-      world.ask("drain", world.machine(n).info.name);
-    for (Index n = numbers.begin; n < numbers.end; ++n)
-      world.run_until([&] { return world.leader().workers()[n]["state"] == "drained"; }, 60);
-  }
-  void stop(Range numbers) {
-    for (Index n = numbers.begin; n < numbers.end; ++n) world.crash(world.machine(n));
-  }
-  void start(Range numbers) {
-    for (Index n = numbers.begin; n < numbers.end; ++n) world.machines.start(world.machine(n));
-  }
-
-  World world;
-  JobId job;
-};
 
 TEST(WideCode, ASaveSurvivesSixLossesAgainAndAgainUnderNewLeaders) {
   WideJob run(100, 80);
@@ -105,15 +72,14 @@ TEST(WideCode, SavesStayWideWithNoFallbackWhileUpToTenWorkersAreOff) {
 
 TEST(WideCode, AWideSaveStaysWhileNarrowOnesFollowIt) {
   WideJob run(24, 2, kEndless);
-  const auto fallbacks = [&] { return progress_of(run.world.store, run.job)->fallbacks; };
   run.stop({12, 24});
   run.world.run_for(60);
   EXPECT_EQ(run.protection()["workers"], 3);
-  ASSERT_FALSE(fallbacks().empty());
-  EXPECT_EQ(fallbacks()[0].protection->workers, 6);
+  ASSERT_FALSE(run.fallbacks().empty());
+  EXPECT_EQ(run.fallbacks()[0].protection->workers, 6);
   EXPECT_THAT(run.world.status(run.job)["warnings"].dump(), testing::HasSubstr("kept meanwhile"));
   run.start({12, 24});
-  run.world.run_until([&] { return fallbacks().empty(); }, 30);
+  run.world.run_until([&] { return run.fallbacks().empty(); }, 30);
 }
 
 TEST(WideCode, ADrainCostsNothingWhileTheListedWorkersAreEnough) {
@@ -181,17 +147,16 @@ TEST(WideCode, TwoRacksOfFiveAreSurvivedAgainOnceOneHasReturned) {
 
 TEST(WideCode, ASaveThatSurvivesTwoRacksStaysUntilALaterOneDoes) {
   WideJob run(25, 1, kEndless, 5);
-  const auto fallbacks = [&] { return progress_of(run.world.store, run.job)->fallbacks; };
   ASSERT_EQ(run.protection()["racks"], 2);
   run.stop({23, 24});
   run.world.run_for(30);
   run.world.ask("pause", run.job);
   run.world.run_until(run.job, "paused", 30);
   EXPECT_EQ(run.protection()["racks"], 1);
-  ASSERT_EQ(fallbacks().size(), 1);
+  ASSERT_EQ(run.fallbacks().size(), 1);
   EXPECT_THAT(run.world.status(run.job)["warnings"].dump(), testing::HasSubstr("kept meanwhile"));
   run.start({23, 24});
-  run.world.run_until([&] { return fallbacks().empty(); }, 60);
+  run.world.run_until([&] { return run.fallbacks().empty(); }, 60);
   EXPECT_EQ(run.protection()["racks"], 2);
 }
 
@@ -236,10 +201,13 @@ TEST(WideCode, AWorkerIsRemovedOnlyOnceTwoRacksAreSurvivedAgain) {
   EXPECT_EQ(run.protection()["racks"], 2);
 }
 
-// A finished job's save is coded anew. A running job's new saves need the worker.
+// Saves get another code. Without spare room for that, a running job's new saves need the worker.
 TEST(WideCode, ADrainCostsNoSecondRack) {
-  for (const auto& [steps, state] : {std::pair(Index{10}, "drained"), {kEndless, "draining"}}) {
+  for (const auto& [steps, cramped, state] : {std::tuple(Index{10}, 0, "drained"),
+                                              {kEndless, 0, "drained"},
+                                              {kEndless, 25, "draining"}}) {
     WideJob run(25, 4, steps, 5);
+    fill_over_half(run.world, {0, cramped});
     ASSERT_EQ(run.protection()["racks"], 2);
     run.world.ask("drain", "w0024");
     run.world.run_for(60);
@@ -253,8 +221,7 @@ TEST(WideCode, ADrainCostsNoSecondRack) {
 
 TEST(WideCode, ADrainCodesNothingAnewForASecondRackOnDisksThatAreHalfFull) {
   WideJob run(25, 4, 10, 5);
-  for (auto& [name, machine] : run.world.machines.all)
-    machine.stored_bytes = machine.foreign_bytes = machine.info.disk_bytes / 5 * 3;
+  fill_over_half(run.world, {0, 25});
   run.world.run_for(5);
   run.world.ask("drain", "w0024");
   run.world.run_for(60);
@@ -265,7 +232,7 @@ TEST(WideCode, ADrainCodesNothingAnewForASecondRackOnDisksThatAreHalfFull) {
 TEST(WideCode, ASaveThatSurvivesTwoRacksStaysWhileTheWorkerThatTheyHangOnIsDrained) {
   for (const bool is_full : {false, true}) {
     WideJob run(25, 4, kEndless, 5);
-    const auto fallbacks = [&] { return progress_of(run.world.store, run.job)->fallbacks; };
+    if (is_full) fill_over_half(run.world, {0, 25});
     if (is_full)
       run.world.machine(24).full_until = 1e9;
     else
@@ -273,64 +240,18 @@ TEST(WideCode, ASaveThatSurvivesTwoRacksStaysWhileTheWorkerThatTheyHangOnIsDrain
     run.world.run_for(20);
     run.world.ask("drain", "w0024");
     run.world.run_for(30);
+    fill_over_half(run.world, {0, 25});  // or new saves would keep the rack themselves
     run.world.ask("resume", run.job);
     const Index saved = run.world.seen[run.job].saved_step;
     run.world.run_for(30);
     EXPECT_GT(run.world.seen[run.job].saved_step, saved);
-    ASSERT_EQ(fallbacks().size(), 1) << is_full;
-    EXPECT_EQ(fallbacks()[0].protection->racks, 2);
+    ASSERT_EQ(run.fallbacks().size(), 1) << is_full;
+    EXPECT_EQ(run.fallbacks()[0].protection->racks, 2);
     run.world.machine(24).full_until = 0;
     run.world.ask("drain", "w0024", {{"undo", true}});
-    run.world.run_until([&] { return fallbacks().empty(); }, 120);
+    run.world.run_until([&] { return run.fallbacks().empty(); }, 120);
     EXPECT_EQ(run.protection()["racks"], 2);
   }
-}
-
-// Expected to fail. Small racks take more fragments for a second rack, whatever room they have.
-TEST(WideCode, KnownIssueSmallRacksHoldAboutTheirShare) {
-  std::vector<StorageNode> nodes;
-  std::vector<NodeName> owners;
-  for (const char rack : std::string("aaaaaaabbbbbbbccddeeff"))
-    nodes.push_back({owners.emplace_back(fmt::format("w{}", nodes.size())), {rack}});
-  std::map<NodeName, Index> held;
-  Index most = 0;
-  for (const Placement& placement : place_shards(owners, nodes, {}, 0))
-    for (const NodeName& holder : placement.holders) most = std::max(most, ++held[holder]);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most, kNarrowCode.fragments() * 3 / 2), "most");
-}
-
-// Expected to fail. Only a majority of the disks is asked for room.
-TEST(WideCode, KnownIssueNothingIsCodedAnewOntoTheDisksThatAreHalfFull) {
-  WideJob run(24, 4);
-  for (Index n = 0; n < 9; ++n) {
-    Machine& machine = run.world.machine(n);
-    machine.stored_bytes = machine.foreign_bytes = machine.info.disk_bytes / 5 * 3;
-  }
-  run.stop({20, 24});
-  run.world.run_for(60);
-  const Index fragments = run.manifest().shards[0].placement.data_fragments;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fragments, kWideCode.data), "fragments");
-}
-
-// Expected to fail. New saves are asked only for what the workers that stay could give.
-TEST(WideCode, KnownIssueAJobThatGoesOnAfterADrainKeepsItsSecondRack) {
-  WideJob run(25, 4, 10, 5);
-  run.drain({24, 25});
-  run.world.ask("extend", run.job, {{"steps", 30}});
-  run.world.run_for(30);
-  const Index racks = run.protection()["racks"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(racks, 2), "racks");
-}
-
-// Expected to fail. The wide code is taken although the narrow one survived more racks.
-TEST(WideCode, KnownIssueTheTwentyFourthWorkerCostsNoRack) {
-  std::vector<StorageNode> nodes;
-  for (const char rack : std::string("aaaaabbbbccccddddeeefff"))
-    nodes.push_back({fmt::format("w{}", nodes.size()), {rack}});
-  ASSERT_EQ(racks_for_any_owner(nodes, 0), 2);
-  nodes.push_back({"w23", "a"});
-  const Index racks = racks_for_any_owner(nodes, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(racks, 2), "racks");
 }
 
 TEST(WideCode, WholeShardsDoNotCrowdIntoARackThatIsShortOfAWorker) {
@@ -371,8 +292,7 @@ TEST(WideCode, ARackThatOutgrowsTheRestPinsNoFallback) {
 
 TEST(WideCode, DataIsCodedAnewBeyondFullProtectionOnlyIfDisksAreHalfFree) {
   WideJob run(24, 4);
-  for (auto& [name, machine] : run.world.machines.all)
-    machine.stored_bytes = machine.foreign_bytes = machine.info.disk_bytes / 5 * 3;
+  fill_over_half(run.world, {0, 24});
   run.stop({20, 24});
   run.world.run_for(60);
   EXPECT_EQ(run.protection()["workers"], 5);

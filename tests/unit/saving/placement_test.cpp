@@ -118,6 +118,14 @@ TEST(Placement, FourThousandNodesShareTheLoadAndEachHasAboutFortyPeers) {
   }
 }
 
+TEST(Placement, SmallRacksHoldAboutTheirShare) {
+  const auto nodes = nodes_in_racks({7, 7, 2, 2, 2, 2});
+  std::map<NodeName, Index> held;
+  for (const Placement& placement : place_shards(names_of(nodes), nodes))
+    for (const NodeName& holder : placement.holders)
+      ASSERT_LE(++held[holder], kNarrowCode.fragments() * 3 / 2);
+}
+
 TEST(Placement, OneNodeIsNotMadeToHoldAWholeLargeRack) {
   const auto nodes = nodes_in_racks({100, 1});
   const auto placements = place_shards(names_of(nodes), nodes);

@@ -96,6 +96,17 @@ bool lose_copies(Cluster& cluster, Dataset& dataset, const NodeName& node) {
   return mark_copies_bad(cluster, dataset, node);
 }
 
+// A worker that was removed has lost its place among the former holders, and may yet return.
+// Records that have gone back in time cannot tell that from one to which the dataset has been moved
+// since.
+void note_unknown_holder(Cluster& cluster, Dataset& dataset, const NodeName& node) {
+  if (!dataset.durable || dataset.deleted || dataset.next.era != cluster.era ||
+      dataset.nodes.contains(node))
+    return;
+  dataset.unknown_holders.insert(node);
+  dataset.clearing.reset();
+}
+
 void count_damage(Cluster& cluster, Worker& worker, const DatasetId& id, const std::string& what) {
   if (worker.excused.contains(id)) return;
   ++worker.record.damaged;
@@ -502,6 +513,7 @@ void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inv
     if (!dataset.deleted && (is_first || is_overdue) && !has_listed(worker, id) &&
         lose_copies(cluster, dataset, worker.name()))
       count_damage(cluster, worker, id, "its files have disappeared");
+    if (is_first && has_listed(worker, id)) note_unknown_holder(cluster, dataset, worker.name());
   }
 }
 

@@ -3,6 +3,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/save_points.hpp"
+#include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/machines/claims.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -48,8 +49,15 @@ std::optional<std::string> why_still_draining(const Cluster& cluster, const Work
         "it has data of job {0} that cannot be moved while the coordinators lack its manifest; see "
         "`millrace status {0}`",
         id->job);
-  const Protection elsewhere = best_protection(cluster.storage, size_of(cluster));
-  const Protection most_kept = most_that_is_kept(asked_despite_drains(cluster));
+  std::map<Index, std::pair<Protection, Protection>> known;  // by the racks that a job has had
+  const auto can_go_elsewhere = [&](const Dataset& dataset) {
+    const Index had = racks_had(cluster, dataset.id().job);
+    if (!known.contains(had))
+      known[had] = {best_with_spare_room(cluster, cluster.storage, had, size_of(cluster)),
+                    most_that_is_kept(asked_despite_drains(cluster, had))};
+    const auto& [elsewhere, most_kept] = known[had];
+    return elsewhere >= weakest(most_kept, *dataset.protection);
+  };
   for (const auto& [id, dataset] : cluster.datasets) {
     if (!dataset.protection || !needs_worker(cluster, dataset, worker)) continue;
     const std::string_view what = id.kind == DatasetKind::upload ? "upload" : "job";
@@ -59,7 +67,7 @@ std::optional<std::string> why_still_draining(const Cluster& cluster, const Work
           "the machines that have the rest, or delete that {0}",
           what, id.job);
     if (worker.is_doomed()) continue;
-    if (dataset.repairs.empty() && !(elsewhere >= weakest(most_kept, *dataset.protection)))
+    if (dataset.repairs.empty() && !can_go_elsewhere(dataset))
       return fmt::format(
           "the other workers that have room cannot protect the data of {} {} as well; add a worker "
           "or free a disk, or else stop it and `millrace node remove` it to accept less protection",

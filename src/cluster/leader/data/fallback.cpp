@@ -4,6 +4,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/save_points.hpp"
+#include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -24,7 +25,9 @@ Protection best_for(const Cluster& cluster, const Job& job) {
     return !worker.record.drained ||
            (!worker.record.down && last != nullptr && !shards_on(*last, worker.name()).empty());
   }));
-  if (best.racks > 0) best.racks = std::max(best.racks, asked_despite_drains(cluster).racks);
+  if (best.racks > 0)
+    best.racks =
+        std::max(best.racks, asked_despite_drains(cluster, racks_had(cluster, job.id)).racks);
   return best;
 }
 
@@ -151,17 +154,34 @@ void stand_in(Cluster& cluster, Job& job, const SavePoint& fallback, bool lacks_
   cluster.touch(job.id);
 }
 
+void let_go_for_room(Cluster& cluster, Job& job, const SavePoint& fallback) {
+  stand_in(cluster, job, fallback, true);
+  tell(cluster, job, "save", fmt::format("{} is let go, since saves lack room", name_of(fallback)));
+}
+
+// A save that fills the disks loses holders, and may commit with none. So this is asked before it
+// begins, when their reports may not yet count the one that has just been made.
+bool may_lack_room_for_next_save(const Cluster& cluster, const Job& job) {
+  if (!job.run) return false;
+  const auto is_tight = [&](const NodeName& name) {
+    const Worker* const worker = find(cluster.workers, name);
+    return worker != nullptr && is_filled_by_copies(*worker, 2 * job.run->estimate.save_disk_bytes);
+  };
+  return std::ranges::any_of(job.placements, [&](const Placement& placement) {
+    return std::ranges::any_of(nodes_of(placement), is_tight);
+  });
+}
+
 bool has_long_been_cramped(const Cluster& cluster, const Job& job) {
   return job.cramped_since && cluster.now - *job.cramped_since > kLongestCrampedSeconds;
 }
 
 // Whether the job can do without every copy of its fallback.
 bool is_covered_everywhere(const Cluster& cluster, const Job& job, const SavePoint& fallback,
-                           bool lacks_room) {
+                           bool lacks_room, bool despite_lost_output = false) {
   const Dataset* const dataset = fallback.save ? dataset_of(cluster, job, fallback) : nullptr;
   if (dataset == nullptr) return false;
-  const Cover cover = Scales(cluster, job, lacks_room)
-                          .cover_of(fallback, lacks_room && has_long_been_cramped(cluster, job));
+  const Cover cover = Scales(cluster, job, lacks_room).cover_of(fallback, despite_lost_output);
   const std::set<NodeName> holders = holders_of(cluster, *dataset);
   return !holders.empty() && std::ranges::all_of(holders, [&](const NodeName& node) {
     return cover.includes(cluster.workers.at(node));
@@ -216,7 +236,7 @@ bool is_cramped(Cluster& cluster, const Job& job) {
 void watch_room(Cluster& cluster, Job& job) {
   if (!is_cramped(cluster, job)) return job.cramped_since.reset();
   job.cramped_since = job.cramped_since.value_or(cluster.now);
-  if (!job.run && has_long_been_cramped(cluster, job)) make_room_for_saves(cluster, job);
+  if (!job.run) make_room_for_saves(cluster, job);
 }
 
 }  // namespace
@@ -248,6 +268,12 @@ void advance_save(Cluster& cluster, Job& job, const DatasetId& save, const Row& 
     if (goes) stand_in(cluster, job, fallback, false);
     return goes;
   });
+  drop_fallbacks(cluster, job, [&](const SavePoint& fallback) {
+    const bool goes = may_lack_room_for_next_save(cluster, job) &&
+                      is_covered_everywhere(cluster, job, fallback, true);
+    if (goes) let_go_for_room(cluster, job, fallback);
+    return goes;
+  });
 }
 
 void make_room_for_saves(Cluster& cluster, Job& job) {
@@ -258,10 +284,8 @@ void make_room_for_saves(Cluster& cluster, Job& job) {
       return false;
     const std::vector<Worker*> cramped = cramped_by(cluster, *dataset, bytes);
     if (cramped.empty()) return false;
-    if (is_covered_everywhere(cluster, job, fallback, true)) {
-      stand_in(cluster, job, fallback, true);
-      tell(cluster, job, "save",
-           fmt::format("{} is let go, since saves lack room", name_of(fallback)));
+    if (is_covered_everywhere(cluster, job, fallback, true, has_long_been_cramped(cluster, job))) {
+      let_go_for_room(cluster, job, fallback);
       return true;
     }
     if (is_held(cluster, *dataset)) return false;
@@ -299,7 +323,7 @@ std::optional<JobId> relies_on_fallbacks_of(const Cluster& cluster, const Job& j
 }
 
 bool keeps_up_what_is_asked(const Cluster& cluster, const Worker& worker, const Protection& best) {
-  const Protection rest = most_that_is_asked(cluster, &worker);
+  const Protection rest = most_that_is_asked(cluster, 0, &worker);
   if (rest >= best) return false;
   for (const Job* job : users_jobs(cluster))
     for (const SavePoint& point : job->progress().save_points())

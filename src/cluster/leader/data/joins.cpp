@@ -7,6 +7,7 @@
 #include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/rewrites.hpp"
 #include "cluster/leader/data/save_points.hpp"
+#include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/data/splits.hpp"
 #include "cluster/leader/machines/health.hpp"
 
@@ -109,10 +110,12 @@ Index most_shard_bytes(const Job& job) {
 }
 
 // Their join could not take their place until the workers that are away or full can serve again.
-void put_off_safer_ones(const Cluster& cluster, std::vector<Candidate>& candidates) {
+void put_off_safer_ones(const Cluster& cluster, const Job& job,
+                        std::vector<Candidate>& candidates) {
   if (cluster.storage.size() == cluster.workers.size()) return;
-  const Protection at_hand = best_protection(cluster.storage, size_of(cluster));
-  const Protection asked = asked_despite_drains(cluster);
+  const Index had = racks_had(cluster, job.id);
+  const Protection at_hand = best_with_spare_room(cluster, cluster.storage, had, size_of(cluster));
+  const Protection asked = asked_despite_drains(cluster, had);
   if (at_hand >= asked) return;
   const Needs needs(cluster, asked, {});
   for (Candidate& each : candidates)
@@ -128,7 +131,7 @@ Parts choose_parts(const Cluster& cluster, const Job& job) {
   for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::records))
     all.push_back(candidate_of(cluster, job, cluster.datasets.at(id), waits_for_target));
   if (std::ssize(all) < kFewestParts) return {};
-  put_off_safer_ones(cluster, all);
+  put_off_safer_ones(cluster, job, all);
   const Index most = most_shard_bytes(job);
   const std::set<Step> seams = seams_of(cluster, job);
   Parts parts;
@@ -244,7 +247,8 @@ void let_parts_go(Cluster& cluster) {
 }
 
 bool is_as_safe_as_its_parts(const Cluster& cluster, const Dataset& joined) {
-  const Needs needs(cluster, asked_despite_drains(cluster), staying_nodes(cluster));
+  const Needs needs(cluster, asked_despite_drains(cluster, racks_had(cluster, joined.id().job)),
+                    staying_nodes(cluster));
   return std::ranges::all_of(joined.next.replaces, [&](const DatasetId& id) {
     return needs.gives(&joined, wanted_of_a_join(needs, cluster.datasets.at(id)));
   });

@@ -2,6 +2,7 @@
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/needs.hpp"
+#include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/machines/health.hpp"
 
@@ -36,6 +37,19 @@ bool is_at_rest(const Cluster& cluster, const Dataset& dataset) {
          !is_set_aside(cluster, dataset) && !cluster.uploads.contains(dataset.id().job);
 }
 
+bool has_all_that_is_asked(const Cluster& cluster, const Dataset& dataset) {
+  const Protection wanted = strongest(
+      most_that_is_asked(cluster, racks_had(cluster, dataset.id().job)), {kFullProtection.workers});
+  return dataset.protection &&
+         Needs(cluster, wanted, staying_nodes(cluster)).gives(&dataset, wanted);
+}
+
+std::set<NodeName> may_have_leftovers(const Dataset& dataset) {
+  std::set<NodeName> holders = dataset.next.copies.former_holders();
+  holders.insert(dataset.unknown_holders.begin(), dataset.unknown_holders.end());
+  return holders;
+}
+
 bool is_named(const Dataset& dataset, Rank rank, const NodeName& node, CopyKind kind) {
   return std::ranges::any_of(std::array{&dataset.next, dataset.durable.get()}, [&](auto* record) {
     const ShardRecord* const shard = find_shard(record->manifest, rank);
@@ -48,14 +62,15 @@ void advance(Cluster& cluster, Dataset& dataset) {
   Clearing& clearing = *dataset.clearing;
   const bool may_check = cluster.now >= clearing.check_at;
   bool is_listed = true;
-  for (const NodeName& name : dataset.next.copies.former_holders())
+  const std::set<NodeName> holders = may_have_leftovers(dataset);
+  for (const NodeName& name : holders)
     if (Worker* const worker = find(cluster.workers, name))
       is_listed &= !ask_for_listing(cluster, dataset, *worker);
   clearing.is_done = is_listed;
   for (const auto& [rank, copies] : dataset.strays.copies)
     for (const auto& [name, kind] : copies) {
       Worker* const worker = find(cluster.workers, name);
-      if (worker == nullptr || !worker->up() || !dataset.next.copies.is_former_holder(name) ||
+      if (worker == nullptr || !worker->up() || !holders.contains(name) ||
           is_named(dataset, rank, name, kind))
         continue;
       clearing.is_done = false;
@@ -78,8 +93,6 @@ void advance(Cluster& cluster, Dataset& dataset) {
 void tend_leftovers(Cluster& cluster) {
   for (auto& [name, worker] : cluster.workers) worker.leftovers.clear();
   const std::set<DatasetId> in_use = datasets_in_use(cluster);
-  std::optional<Protection> wanted;
-  std::optional<Needs> needs;
   Index begun = 0;
   for (auto& [id, dataset] : cluster.datasets) {
     std::optional<Clearing>& clearing = dataset.clearing;
@@ -89,11 +102,9 @@ void tend_leftovers(Cluster& cluster) {
       clearing.reset();
     if (rests && !clearing && begun < kMostBegunInRound) {
       clearing = {.as_of = cluster.health_changes, .protection = dataset.protection};
-      clearing->is_done = dataset.next.copies.former_holders().empty();
+      clearing->is_done = may_have_leftovers(dataset).empty();
       if (clearing->is_done) continue;
-      if (!wanted) wanted = strongest(most_that_is_asked(cluster), {kFullProtection.workers});
-      if (!needs) needs.emplace(cluster, *wanted, staying_nodes(cluster));
-      clearing->is_done = !dataset.protection || !needs->gives(&dataset, *wanted);
+      clearing->is_done = !has_all_that_is_asked(cluster, dataset);
       ++begun;
     }
     if (clearing && !clearing->is_done) advance(cluster, dataset);

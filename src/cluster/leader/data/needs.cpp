@@ -2,6 +2,7 @@
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/save_points.hpp"
+#include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/machines/health.hpp"
 
 namespace millrace::leader {
@@ -50,13 +51,15 @@ bool may_need_strays(const Cluster& cluster, const Dataset& dataset, const Worke
 
 }  // namespace
 
-Protection most_that_is_asked(const Cluster& cluster, const Worker* absent) {
-  return best_protection(nodes_where(
-      cluster, [&](const Worker& worker) { return !worker.record.drained && &worker != absent; }));
+Protection most_that_is_asked(const Cluster& cluster, Index had, const Worker* absent) {
+  const auto counts = [&](const Worker& worker) {
+    return !worker.record.drained && &worker != absent;
+  };
+  return best_with_spare_room(cluster, nodes_where(cluster, counts), had);
 }
 
-Protection asked_despite_drains(const Cluster& cluster) {
-  Protection asked = most_that_is_asked(cluster);
+Protection asked_despite_drains(const Cluster& cluster, Index had) {
+  Protection asked = most_that_is_asked(cluster, had);
   const std::vector<StorageNode> nodes = nodes_where(cluster, [](const Worker& worker) {
     return !worker.record.drained || (!worker.record.down && !worker.is_doomed());
   });

@@ -10,6 +10,7 @@ bool reaches_all(const Worker& owner, const Placement& placement);
 // Otherwise as place_shards.
 std::vector<Placement> place_within_reach(const Cluster& cluster, std::span<const NodeName> owners,
                                           const std::vector<StorageNode>& nodes,
-                                          std::span<const StorageNode> others = {});
+                                          std::span<const StorageNode> others = {},
+                                          const Stretch& stretch = {});
 
 }  // namespace millrace::leader

@@ -4,8 +4,8 @@
 #include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/save_points.hpp"
+#include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/machines/claims.hpp"
-#include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
 
 namespace millrace::leader {
@@ -41,7 +41,8 @@ bool awaits_rebuilding(const Cluster& cluster, const Dataset& dataset, const Wor
   const std::vector<StorageNode> rest = staying_nodes(cluster);
   Protection best = best_protection(rest, size_of(cluster));
   const bool needs_recoding = std::ssize(rest) <= kWideCode.fragments();
-  if (needs_recoding && !has_room_to_recode(cluster)) best = up_to_full(best);
+  const auto is_roomy = [&](const StorageNode& node) { return has_spare_room(cluster, node.name); };
+  if (needs_recoding && !std::ranges::all_of(rest, is_roomy)) best = up_to_full(best);
   if (best.racks > 1)
     best.racks =
         std::clamp<Index>(std::min(best_protection(cluster.storage, size_of(cluster)).racks,

@@ -2,6 +2,7 @@
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/needs.hpp"
+#include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/data/survey.hpp"
 #include "cluster/leader/data/verdicts.hpp"
@@ -79,7 +80,7 @@ void Repairer::on_tick() {
     }
     if (dataset.inspect_at <= cluster_.now || dataset.inspected > 0) due.push_back(&dataset);
   }
-  if (!due.empty()) has_room_to_recode_ = has_room_to_recode(cluster_);
+  if (!due.empty()) update_room();
   // In turn, so that one which cannot be mended does not take every tick.
   std::ranges::stable_sort(due, {}, &Dataset::inspected_at);
   for (Dataset* const dataset : due)
@@ -126,13 +127,27 @@ bool Repairer::update_nodes() {
   for (const StorageNode& node : cluster_.storage)
     if (const Site* const site = find(sites_, node.name); site != nullptr && !site->is_leaving)
       targets_.push_back(node.name);
-  best_ = best_protection(staying, size_of(cluster_));
-  // Data is not spread, or coded anew, for racks that hang on a worker which is down.
-  if (best_.racks > 1)
-    best_.racks = std::clamp<Index>(
-        best_protection(staying_nodes(cluster_), size_of(cluster_)).racks, 1, best_.racks);
-  most_kept_ = most_that_is_kept(asked_despite_drains(cluster_));
+  even_ = best_protection(staying, size_of(cluster_));
+  aims_.clear();
   return true;
+}
+
+void Repairer::update_room() {
+  std::vector<NodeName> roomy = targets_;
+  std::erase_if(roomy, [&](const NodeName& name) { return !has_spare_room(cluster_, name); });
+  if (roomy != roomy_) aims_.clear();
+  roomy_ = std::move(roomy);
+}
+
+Repairer::Aim Repairer::aim_for(Index had) {
+  if (const Aim* const known = find(aims_, had)) return *known;
+  Protection best = even_;
+  // Data is not spread, or coded anew, for racks that hang on a worker which is down.
+  if (best.racks > 0)
+    best.racks = std::clamp<Index>(
+        best_with_spare_room(cluster_, staying_nodes(cluster_), had, size_of(cluster_)).racks, 1,
+        std::max(best.racks, had));
+  return aims_[had] = {best, most_that_is_kept(asked_despite_drains(cluster_, had))};
 }
 
 void Repairer::inspect(Dataset& dataset) {
@@ -152,13 +167,14 @@ void Repairer::inspect(Dataset& dataset) {
     return;
   if (dataset.inspected == 0) dataset.inspect_at = kNever;
   if (is_set_aside(cluster_, dataset)) return;
+  aim_ = aim_for(racks_had(cluster_, dataset.id().job));
 
   const auto is_leaving = [&](const NodeName& name) {
     const Site* const site = find(sites_, name);
     return site != nullptr && site->is_leaving;
   };
   // Shards that were saved while few machines were up can do better now.
-  const bool could_be_stronger = !(survey.of_intact >= best_);
+  const bool could_be_stronger = !(survey.of_intact >= aim_.best);
   std::set<Rank>& ranks = survey.troubled;
   ranks.insert(dataset.to_scrub.begin(), dataset.to_scrub.end());
   for (const auto& [rank, care] : dataset.care) ranks.insert(rank);
@@ -202,7 +218,7 @@ void Repairer::inspect(Dataset& dataset) {
       // What kept a worker from helping can lapse without any event.
       const bool has_places_to_fill = nodes_of(holdings.sound).size() <
                                       std::min(1 + shard.placement.holders.size(), targets_.size());
-      if (has_places_to_fill || must_leave || !(present >= best_))
+      if (has_places_to_fill || must_leave || !(present >= aim_.best))
         look_again(dataset, cluster_.now + kReconsiderSeconds);
       // Those who failed it are all that is left, so they have another turn.
       const bool has_avoided = !std::exchange(dataset.care[rank].avoided, {}).empty();
@@ -235,8 +251,8 @@ bool Repairer::can_go_on(Dataset& dataset, Rank rank) const {
 }
 
 Protection Repairer::goal_for(const Placement& placement) const {
-  if (settled_at_ > cluster_.now) return up_to_one_rack({depth_of(placement), best_.racks});
-  return strongest(best_, {std::max(depth_of(placement), kFullProtection.workers)});
+  if (settled_at_ > cluster_.now) return up_to_one_rack({depth_of(placement), aim_.best.racks});
+  return strongest(aim_.best, {std::max(depth_of(placement), kFullProtection.workers)});
 }
 
 bool Repairer::rebuild(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings) {
@@ -262,7 +278,7 @@ bool Repairer::rebuild(Dataset& dataset, const ShardRecord& shard, const Holding
   const Protection goal = goal_for(shard.placement);
   work_left_ -= kWorkOfAPlan + std::ssize(sites_);
   const std::optional<Placement> plan = plan_rebuilding(
-      holdings, {sites_, targets_, can_own, can_send, goal, most_kept_, has_room_to_recode_},
+      holdings, {sites_, targets_, can_own, can_send, goal, aim_.most_kept, roomy_, even_.racks},
       shard.rank.value);
   if (!plan) return false;
 
@@ -284,7 +300,7 @@ bool Repairer::rebuild(Dataset& dataset, const ShardRecord& shard, const Holding
 bool Repairer::adopt_strays(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings) {
   const bool is_lost = !is_within_reach(cluster_, holdings.sound);
   const Protection present = protection_at(holdings.sound, sites_);
-  if (!is_lost && present >= best_) return false;
+  if (!is_lost && present >= aim_.best) return false;
   look_for_strays(cluster_, dataset);
   if (!dataset.strays.copies.contains(shard.rank)) return false;
   const auto is_up = is_up_in(cluster_);

@@ -17,7 +17,15 @@ class Repairer {
   void take_report(Worker& worker, const RepairReport& report);
 
  private:
+  struct Aim {
+    Protection best;  // that the sites that are not drained allow
+    Protection most_kept;
+  };
+
   bool update_nodes();
+  void update_room();
+  // For the data of a job that has had so many racks.
+  Aim aim_for(Index had);
   void inspect(Dataset& dataset);
   bool can_go_on(Dataset& dataset, Rank rank) const;
   Protection goal_for(const Placement& placement) const;
@@ -40,9 +48,10 @@ class Repairer {
   std::vector<StorageNode> up_;
   Sites sites_;  // up, or only just lost
   std::vector<NodeName> targets_;
-  Protection best_;  // that the sites that are not drained allow
-  Protection most_kept_;
-  bool has_room_to_recode_ = false;
+  std::vector<NodeName> roomy_;  // of those
+  Protection even_;              // what even shares on the sites that are not drained give
+  std::map<Index, Aim> aims_;
+  Aim aim_;                                          // for the dataset that is being inspected
   std::map<NodeName, std::set<DatasetId>> waiting_;  // for a busy worker
 };
 

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "saving/rebuilding.hpp"
@@ -78,9 +79,12 @@ bool begin_shards(Cluster& cluster, const Job& job, Rewrite& rewrite,
     cluster.to_order.insert(owner->name());
   }
   if (tasks.empty()) return true;
+  Index largest = 0;
+  for (const ProtectTask* each : tasks) largest = std::max(largest, each->record.bytes);
+  const Stretch stretch = stretch_for(cluster, job, cluster.storage, largest);
   auto task = tasks.begin();
   for (Placement& placement :
-       place_shards(owners, cluster.storage, up_nodes(cluster), size_of(cluster))) {
+       place_shards(owners, cluster.storage, up_nodes(cluster), size_of(cluster), stretch)) {
     Directory& directory = (*task)->directory;
     add_addresses(cluster, placement, directory);
     for (const JoinSource& part : (*task)->parts)

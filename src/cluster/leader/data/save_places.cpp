@@ -5,6 +5,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/reach.hpp"
+#include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
 
@@ -21,7 +22,8 @@ Placements place_on(const Cluster& cluster, const Job& job, const Nodes& nodes) 
     owners.push_back(member->name());
     members.push_back({member->name(), member->info().rack});
   }
-  return place_within_reach(cluster, owners, nodes, members);
+  return place_within_reach(cluster, owners, nodes, members,
+                            stretch_for(cluster, job, nodes, job.run->estimate.state_bytes));
 }
 
 bool is_as_safe(const Cluster& cluster, const Placements& these, const Placements& others,
@@ -50,7 +52,8 @@ Nodes holders_for(const Cluster& cluster, const Job& job) {
   // Cluster::storage learns of a drain at the next tick.
   for (const StorageNode& node : storage)
     if (std::ranges::count(all, node.name, &StorageNode::name) == 0) all.push_back(node);
-  const Protection most = strongest(kFullProtection, {0, asked_despite_drains(cluster).racks});
+  const Protection most = strongest(
+      kFullProtection, {0, asked_despite_drains(cluster, racks_had(cluster, job.id)).racks});
   return is_as_safe(cluster, place_on(cluster, job, storage), place_on(cluster, job, all), most)
              ? storage
              : all;

@@ -25,14 +25,6 @@ bool is_filled_by_copies(const Worker& worker, Index bytes) {
          usable_bytes(worker, worker.free_disk_bytes.value_or(0)) > 0;
 }
 
-bool has_room_to_recode(const Cluster& cluster) {
-  const auto is_half_free = [&](const StorageNode& node) {
-    const Worker* const worker = find(cluster.workers, node.name);
-    return worker != nullptr && usable_bytes(*worker) > worker->stored_disk_bytes.value_or(0);
-  };
-  return 2 * std::ranges::count_if(cluster.storage, is_half_free) > std::ssize(cluster.storage);
-}
-
 bool has_disk_just_changed(const Cluster& cluster, const Worker& worker) {
   return cluster.now - worker.disk_changed_at < kReportSeconds;
 }

@@ -14,8 +14,5 @@ bool is_full(const Worker& worker);
 bool is_filled_by_copies(const Worker& worker, Index bytes);
 // It has only just filled, or gained room. Disks that fill or empty together say so one by one.
 bool has_disk_just_changed(const Cluster& cluster, const Worker& worker);
-// Whether most disks have more room left than their copies take. Data that is coded anew keeps its
-// old fragments until the absent workers return, and must not take the room that saves need.
-bool has_room_to_recode(const Cluster& cluster);
 
 }  // namespace millrace::leader

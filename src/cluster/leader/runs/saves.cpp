@@ -105,6 +105,7 @@ void commit(Cluster& cluster, Job& job, Step step) {
   run.save_trouble.clear();
   run.unwritable.reset();
   run.advanced_at = cluster.now;
+  run.patched = true;  // the next is placed by the room that is left
   job.setbacks = job.fruitless = 0;
 
   measure_disks(cluster, job, save);

@@ -314,6 +314,7 @@ struct Dataset {
   Index inspected = 0;  // the rank to go on from, if the last inspection was cut short
   std::map<Rank, ShardCare> care;
   Strays strays;
+  std::set<NodeName> unknown_holders;  // they came with files of it that it does not name
   std::optional<Clearing> clearing;
   double written_at = kLongAgo;  // if in this leader's time
   std::set<Rank> to_scrub;

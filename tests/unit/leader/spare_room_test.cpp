@@ -1,0 +1,145 @@
+// A worker holds more than its even share only to keep the protection that a job has had, and only
+// in room that it can spare.
+#include <gmock/gmock.h>
+
+#include "leader/weak_saves.hpp"
+#include "leader/wide_job.hpp"
+
+namespace millrace::model {
+namespace {
+
+Index most_fragments_on_a_worker(const Manifest& manifest) {
+  std::map<NodeName, Index> held;
+  Index most = 0;
+  for (const ShardRecord& shard : manifest.shards)
+    for (const NodeName& holder : shard.placement.holders) most = std::max(most, ++held[holder]);
+  return most;
+}
+
+void add(WideJob& run, Index count, const std::string& rack) {
+  for (Index more = 0; more < count; ++more) run.world.machines.add().info.rack = rack;
+}
+
+void expect_new_saves_to_survive(WideJob& run, Index racks) {
+  const Index saved = run.world.seen[run.job].saved_step;
+  run.world.run_for(30);
+  EXPECT_GT(run.world.seen[run.job].saved_step, saved);
+  EXPECT_EQ(run.protection()["racks"], racks);
+  EXPECT_TRUE(run.fallbacks().empty());
+}
+
+TEST(SpareRoom, SmallRacksHoldAboutTheirShare) {
+  WideJob run("aaaaaaabbbbbbbccddeeff", 20);
+  run.world.replace_leader(1);
+  run.world.run_for(60);
+  EXPECT_LE(most_fragments_on_a_worker(run.manifest()), kNarrowCode.fragments() * 3 / 2);
+}
+
+TEST(SpareRoom, NoneIsTakenForARackThatTheJobNeverSurvived) {
+  WideJob run(28, 4, 10, 4);
+  run.world.run_for(60);
+  EXPECT_EQ(run.manifest().shards[0].placement.data_fragments, kWideCode.data);
+}
+
+TEST(SpareRoom, NothingIsCodedAnewOntoTheDisksThatAreHalfFull) {
+  for (const auto& [cramped, workers] : {std::pair(9, 5), {3, 6}}) {
+    WideJob run(24, 4);
+    fill_over_half(run.world, {0, cramped});
+    run.stop({20, 24});
+    run.world.run_for(60);
+    EXPECT_EQ(run.protection()["workers"], workers);
+    for (Index n = 0; n < cramped; ++n)
+      for (const CopyId& copy : run.world.machine(n).disk)
+        ASSERT_NE(copy.data_fragments, kWidenedCode.data) << cramped;
+    EXPECT_EQ(run.world.ask("remove", "w0023").status, 200);
+  }
+}
+
+TEST(SpareRoom, AJobThatGoesOnAfterADrainKeepsItsSecondRack) {
+  WideJob run(25, 4, 10, 5);
+  run.drain({24, 25});
+  run.stop({24, 25});
+  run.world.replace_leader(1);
+  run.world.run_for(30);
+  run.world.ask("extend", run.job, {{"steps", 30}});
+  expect_new_saves_to_survive(run, 2);
+}
+
+TEST(SpareRoom, TheTwentyFourthWorkerCostsNoRack) {
+  WideJob run("aaaaaaabbbcccdddeeeffgg", 4, kEndless);
+  ASSERT_EQ(run.protection()["racks"], 2);
+  add(run, 1, "a");
+  expect_new_saves_to_survive(run, 2);
+  EXPECT_EQ(run.protection()["workers"], 6);
+  EXPECT_EQ(run.manifest().shards[0].placement.data_fragments, kWidenedCode.data);
+}
+
+TEST(SpareRoom, ARackThatGrowsTenfoldCostsNoRack) {
+  WideJob run(25, 8, kEndless, 5);
+  add(run, 45, run.world.machine(0).info.rack);
+  expect_new_saves_to_survive(run, 2);
+}
+
+TEST(SpareRoom, SavesGoBackToEvenSharesOnceThereIsNone) {
+  WideJob run(25, 8, kEndless, 5);
+  add(run, 15, run.world.machine(0).info.rack);
+  expect_new_saves_to_survive(run, 2);
+  fill_over_half(run.world, {0, 25});
+  expect_new_saves_to_survive(run, 1);
+}
+
+TEST(SpareRoom, RepairsRegainTheRacksThatOnlyItGives) {
+  WideJob run(25, 8, 10, 5);
+  add(run, 45, run.world.machine(0).info.rack);
+  for (Index n = 1; n < 25; n += 5) run.stop({n, n + 2});
+  run.world.run_for(60);
+  ASSERT_EQ(run.protection()["racks"], 1);
+  for (auto& [name, machine] : run.world.machines.all) {
+    if (machine.up) continue;
+    run.world.machines.wipe(machine);
+    run.world.machines.start(machine);
+  }
+  run.world.run_until([&] { return run.protection()["racks"] == 2; }, 120);
+}
+
+TEST(SpareRoom, JoinsGoOnAndKeepTheirSecondRackAfterADrain) {
+  World world(25, 1, 5);
+  Case settings = small_case(1, kEndless, 40);
+  settings.output.probes = {{1, 0, 1}};
+  const JobId job = world.submit(settings);
+  world.run_until([&] { return world.store.kept.size() == 4; }, 90);
+  const DatasetId first = *world.store.kept.begin();
+  world.ask("drain", "w0024");
+  world.run_until([&] { return !world.store.kept.contains(first); }, 200);
+  EXPECT_EQ(world.status(job)["protection"]["racks"], 2);
+}
+
+TEST(SpareRoom, AFallbackForASecondRackGoesBeforeASaveFillsTheDisks) {
+  WideJob run(12, 4, kEndless, 6);
+  for (auto& [name, machine] : run.world.machines.all) leave_room(machine, 1000);
+  run.stop({11, 12});
+  expect_new_saves_to_survive(run, 1);
+}
+
+TEST(SpareRoom, NoExtendedJobWaitsForRoomThatOnlyASecondRackTakes) {
+  WideJob run(12, 4, 10, 6);
+  run.stop({11, 12});
+  run.world.run_for(20);
+  run.world.ask("extend", run.job, {{"steps", 20}});
+  run.world.run_for(20);
+  ASSERT_EQ(run.fallbacks().size(), 1);
+  run.world.watchers.emplace_back([&](bool /*is_shown*/) {
+    const bool has_two = std::ranges::count(run.fallbacks(), Step(10),
+                                            [](const auto& point) { return point.row.step; }) > 0;
+    for (auto& [name, machine] : run.world.machines.all) {
+      leave_room(machine, has_two ? 1 : machine.info.disk_bytes / 2);
+      machine.stored_bytes = machine.foreign_bytes;
+    }
+  });
+  run.world.run_for(10);
+  ASSERT_EQ(run.world.ask("extend", run.job, {{"steps", 30}}).status, 200);
+  run.world.run_until([&] { return run.world.seen[run.job].saved_step == 30; }, 30);
+}
+
+}  // namespace
+}  // namespace millrace::model
