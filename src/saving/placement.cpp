@@ -125,11 +125,13 @@ class HolderChoice {
  public:
   // The owner can be absent while its rack is not.
   HolderChoice(const Census& census, std::span<const Index> ring, Index start, Index owner,
-               Index rack)
+               Index rack, bool is_lean)
       : census_(census), ring_(ring), start_(start), owner_(owner), rack_(rack) {
     if (census.is_large() && census.size() > kWidenedCode.fragments()) {
       count_for(kWideCode);
-      if (!is_wide()) count_for(kWidenedCode);
+      // One fewer than it could have, or the loss of any holder would have it coded anew.
+      const Index lean = is_lean ? data_fragments() - 1 : 0;
+      if (!is_wide()) count_for({std::max(kWidenedCode.data, lean), kWidenedCode.parity});
     }
     if (data_fragments() <= 1) count_for(kNarrowCode);
     take(count_ + (is_wide() ? kSpareCandidates : 0), [](Index /*node*/) { return true; });
@@ -156,7 +158,7 @@ class HolderChoice {
   bool stretch(Index racks, std::vector<double>& room) {
     charge(room, -1);
     bool is_done = spread_for(racks, room, std::vector(holders_));
-    if (!is_done && is_wide()) {
+    if (!is_done && data_fragments() > kWidenedCode.data) {
       count_for(kWidenedCode);
       is_done = spread_for(racks, room, {});
     }
@@ -265,7 +267,7 @@ Protection protection_on(const Census& census, const Placement& placement) {
 std::vector<Placement> place_shards(std::span<const NodeName> owners,
                                     std::span<const StorageNode> nodes,
                                     std::span<const StorageNode> others, Index cluster_size,
-                                    const Stretch& stretch) {
+                                    const Stretch& stretch, bool is_lean) {
   const Census census(nodes, cluster_size);
   const auto rack_of_other = [&](const NodeName& name) {
     const auto found = std::ranges::find(others, name, &StorageNode::name);
@@ -280,9 +282,10 @@ std::vector<Placement> place_shards(std::span<const NodeName> owners,
   for (const NodeName& name : owners) {
     const Index owner = census.find(name);
     if (owner == kAbsent)
-      choices.emplace_back(census, ring, std::ssize(choices), owner, rack_of_other(name));
+      choices.emplace_back(census, ring, std::ssize(choices), owner, rack_of_other(name), is_lean);
     else
-      choices.emplace_back(census, ring, place_in_ring[owner], owner, census.rack_of(owner));
+      choices.emplace_back(census, ring, place_in_ring[owner], owner, census.rack_of(owner),
+                           is_lean);
   }
   stretch_all(census, stretch, choices);
 

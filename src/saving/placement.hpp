@@ -40,10 +40,12 @@ struct Stretch {
 // rack, in the best code that they allow. An owner that is not among `nodes`, as when its disk is
 // full, has its rack looked up in `others`. `cluster_size` also counts the workers that are away.
 // `stretch` is used only if even shares fall short of it, and every shard can be brought up to it.
+// With `is_lean`, the widened code gets more data fragments where it can, which take less room.
 std::vector<Placement> place_shards(std::span<const NodeName> owners,
                                     std::span<const StorageNode> nodes,
                                     std::span<const StorageNode> others = {},
-                                    Index cluster_size = 0, const Stretch& stretch = {});
+                                    Index cluster_size = 0, const Stretch& stretch = {},
+                                    bool is_lean = false);
 
 bool is_readable(const Placement& placement, const std::function<bool(const NodeName&)>& is_up);
 

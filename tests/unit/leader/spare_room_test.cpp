@@ -121,6 +121,24 @@ TEST(SpareRoom, AFallbackForASecondRackGoesBeforeASaveFillsTheDisks) {
   expect_new_saves_to_survive(run, 1);
 }
 
+TEST(SpareRoom, OnTightDisksSavesSurviveSixWorkersInAboutTheRoomThatWasPlanned) {
+  for (const auto& [racks, off] :
+       {std::pair("aaaaaaaaaaaabbbbbbbbbbbb", 0), {"aaaaaaaaaabbbbbbbbccccccc", 1}}) {
+    WideJob run(racks, 4, kEndless);
+    for (auto& [name, machine] : run.world.machines.all) leave_room(machine, 1000);
+    run.stop({24, 24 + off});
+    expect_new_saves_to_survive(run, 1);
+    run.world.ask("pause", run.job);
+    run.world.run_until(run.job, "paused", 30);
+    for (const Index end : {23, 24}) {
+      run.stop({23, end});
+      run.world.run_for(30);
+      EXPECT_EQ(run.protection()["text"], "survives the loss of any 6 workers, or of any one rack");
+      EXPECT_LT(storage_factor(run.manifest().shards[0].placement), 2.5);
+    }
+  }
+}
+
 TEST(SpareRoom, NoExtendedJobWaitsForRoomThatOnlyASecondRackTakes) {
   WideJob run(12, 4, 10, 6);
   run.stop({11, 12});

@@ -7,15 +7,15 @@ namespace millrace::leader {
 std::vector<Placement> place_within_reach(const Cluster& cluster, std::span<const NodeName> owners,
                                           const std::vector<StorageNode>& nodes,
                                           std::span<const StorageNode> others,
-                                          const Stretch& stretch) {
+                                          const Stretch& stretch, bool is_lean) {
   const Index size = size_of(cluster);
-  std::vector<Placement> placements = place_shards(owners, nodes, others, size, stretch);
+  std::vector<Placement> placements = place_shards(owners, nodes, others, size, stretch, is_lean);
   for (Placement& placement : placements) {
     const Worker& owner = cluster.workers.at(placement.owner);
     if (!reaches_all(owner, placement))
-      placement =
-          place_shards({&owner.name(), 1}, within_reach(owner, nodes), others, size, stretch)
-              .front();
+      placement = place_shards({&owner.name(), 1}, within_reach(owner, nodes), others, size,
+                               stretch, is_lean)
+                      .front();
   }
   return placements;
 }

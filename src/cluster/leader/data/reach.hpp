@@ -11,6 +11,6 @@ bool reaches_all(const Worker& owner, const Placement& placement);
 std::vector<Placement> place_within_reach(const Cluster& cluster, std::span<const NodeName> owners,
                                           const std::vector<StorageNode>& nodes,
                                           std::span<const StorageNode> others = {},
-                                          const Stretch& stretch = {});
+                                          const Stretch& stretch = {}, bool is_lean = false);
 
 }  // namespace millrace::leader

@@ -12,18 +12,24 @@
 namespace millrace::leader {
 namespace {
 
+// A job is admitted with room for two saves in the wide code, and the widened one takes more.
+constexpr Index kSavesOfAmpleRoom = 3;
+
 using Nodes = std::vector<StorageNode>;
 using Placements = std::vector<Placement>;
 
 Placements place_on(const Cluster& cluster, const Job& job, const Nodes& nodes) {
   std::vector<NodeName> owners;
   Nodes members;
+  bool is_lean = false;
   for (const Worker* member : job.run->members) {
     owners.push_back(member->name());
     members.push_back({member->name(), member->info().rack});
+    is_lean |= is_filled_by_copies(*member, kSavesOfAmpleRoom * job.run->estimate.save_disk_bytes);
   }
   return place_within_reach(cluster, owners, nodes, members,
-                            stretch_for(cluster, job, nodes, job.run->estimate.state_bytes));
+                            stretch_for(cluster, job, nodes, job.run->estimate.state_bytes),
+                            is_lean);
 }
 
 bool is_as_safe(const Cluster& cluster, const Placements& these, const Placements& others,
