@@ -2,10 +2,11 @@
 
 **Found by.** The model that made placement know of room, on 25 real workers with 1.03 times the planned disk. It was never released.
 
-**How it showed.** With racks of 10, 8 and 7 and one worker off, the disks filled in two runs of four, and the job ended with a save that survived no loss. 0.4.0 did that in none of four.
+**How it showed.** With racks of 10, 8 and 7, one worker of the smallest went off. The disks filled, and no save was made in the next minute. 0.4.0 made one
+that survived three workers. With the fix there were two, which survived six. That is one run each, on a loaded machine.
 
-**Cause.** A job is admitted with room for two saves of 15 + 5 fragments. With under 15 workers outside a rack, they have 8 + 5, which take an eighth more. So one disk
-that was full for a moment made the save larger, and that filled the others.
+**Cause.** A job is admitted with room for two saves of 15 + 5 fragments. With under 15 workers outside a rack, they have 8 + 5, which take an eighth more.
+This was first taken for the cause of [another bug](a-save-that-is-placed-again-fills-the-disks.md) too, and is not.
 
 **Fix.** Where a member lacks room for three saves, that code has as many data fragments as the workers allow, less one. Without that one, each reboot would have it coded anew.
 
