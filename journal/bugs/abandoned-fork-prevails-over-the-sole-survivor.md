@@ -15,5 +15,5 @@ The first try still let the abandoned disk and the survivor count as a majority 
 
 **Test.** `test_a_sole_survivor_does_not_give_way_to_one_that_missed_the_restore`, and `Disk.OneThatARestoreLeftBehindPrevailsOnlyOverOverruledDisks`.
 
-**Cost and limit.** One more field. A verdict does not say which history the workers saw. So, by the code, the abandoned disk still prevails if
-the restored cluster is refuted after a second restore, and a majority of abandoned disks prevails over a survivor. Neither was run.
+**Cost and limit.** One more field. A verdict does not say which history the workers saw. So, by the code, a majority of abandoned disks
+prevails over a survivor, which was not run. [A second restore](abandoned-fork-prevails-after-a-second-restore.md) is mended.

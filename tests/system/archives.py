@@ -60,10 +60,14 @@ def opened(path, into):
 
 
 def drop_from_disk_record(path, *keys):
+    change_disk_record(path, without=keys)
+
+
+def change_disk_record(path, without=(), **members):
     xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
     xxh3.argtypes, xxh3.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint64
-    record = json.loads(path.read_text())
-    for key in *keys, "checksum":
+    record = json.loads(path.read_text()) | members
+    for key in *without, "checksum":
         record.pop(key, None)
     text = json.dumps(record, sort_keys=True, separators=(",", ":")).encode()
     path.write_text(json.dumps(record | {"checksum": f"{xxh3(text, len(text)):016x}"}))

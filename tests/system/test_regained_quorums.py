@@ -11,9 +11,10 @@ from pathlib import Path
 import pytest
 
 from api import Api
-from archives import drop_from_disk_record
+from archives import change_disk_record, drop_from_disk_record
 from cluster import children_of, holds_for, wait_until
 from nodes import Nodes
+from test_moved_coordinators import settings_of
 
 
 def record(nodes, name):
@@ -266,8 +267,6 @@ def test_a_sole_survivor_does_not_give_way_to_one_that_missed_the_restore(
         assert cluster.watch(job) == rows
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="only coordinators keep forks apart, and a running etcd speaks first")
 def test_an_etcd_that_was_frozen_during_a_restore_is_kept_out(start_cluster, case, tmp_path):
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:
@@ -287,6 +286,80 @@ def test_an_etcd_that_was_frozen_during_a_restore_is_kept_out(start_cluster, cas
             assert holds_for(40, lambda: not has_quorum() and etcds_of(nodes) == etcds)
         finally:
             nodes.kill(third)
+
+
+def test_a_leader_that_was_frozen_during_a_restore_gives_no_orders_and_joins_afresh(
+    start_cluster, case, tmp_path
+):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        back_up(nodes, nodes.coordinators + nodes.workers, tmp_path)
+        nodes.wait_for_all()
+        nodes.kill(*nodes.coordinators)  # so that its term is later than the backups' next
+        nodes.start(*nodes.coordinators)
+        wait_until_all_pass(nodes, "vouched_age", 1)
+        frozen = cluster.nodes(leader=True)[0]["name"]
+        restored = [name for name in nodes.coordinators + nodes.workers if name != frozen]
+        nodes.freeze(frozen)
+        try:
+            nodes.kill(*restored)
+            (log := cluster.folder / "logs" / "worker-1.log").unlink()
+            for name in restored:
+                nodes.put_back(name, tmp_path / name)
+            nodes.start(*restored)
+            job = cluster.submit(case())
+            rows = cluster.watch(job)
+        finally:
+            nodes.signal(signal.SIGCONT, frozen)
+        wait_until((nodes.data(frozen) / "set-aside").exists, timeout=60)
+        nodes.wait_for_all()
+        assert f"following {settings_of(cluster, frozen)['nodes']}" not in log.read_text()
+        nodes.kill(restored[0])
+        assert cluster.watch(job) == rows
+
+
+def test_a_crash_just_as_one_that_missed_the_restore_joins_leaves_a_quorum(
+    start_cluster, case, tmp_path
+):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        *pair, third = nodes.coordinators
+        job, rows = restore_all_but_the_third(nodes, case, tmp_path)
+        # As if the backups were a day old.
+        change_disk_record(nodes.data(third) / "disk.json", witnessed=dict.fromkeys(pair, 86400))
+        (nodes.data(third) / "etcd.log").unlink()
+        (nodes.data(third) / "etcd.log").mkdir()  # so that it gets no further than to begin
+        nodes.start(third)
+        wait_until(lambda: record(nodes, third)["joining"])
+        nodes.kill(*nodes.coordinators)
+        (nodes.data(third) / "etcd.log").rmdir()
+        nodes.start(third)
+        wait_until(nodes.answers)
+        nodes.start(*pair)
+        nodes.wait_for_all()
+        assert cluster.watch(job) == rows
+
+
+def test_one_that_missed_a_restore_does_not_prevail_after_the_next(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        *pair, third = nodes.coordinators
+        job, rows = restore_all_but_the_third(nodes, case, tmp_path)
+        nodes.kill(*pair)
+        for name in pair:
+            shutil.copytree(nodes.data(name), tmp_path / "second" / name)
+        nodes.start(*pair)
+        cluster.command("user", "add", "ada")
+        cluster.command("user", "remove", "ada")  # which waits for the worker to hear of it
+        nodes.kill(*pair)
+        for name in pair:
+            nodes.put_back(name, tmp_path / "second" / name)
+        nodes.start(*nodes.coordinators)
+        wait_until(lambda: any(record(nodes, name)["doubted"] for name in pair))
+        assert holds_for(2, lambda: not (nodes.data(pair[0]) / "set-aside").exists())
+        cluster.command("cluster", "accept-loss", "--delete-saves")
+        nodes.wait_for_all()
+        assert cluster.watch(job) == rows
 
 
 def test_a_sole_survivor_may_be_named_just_as_the_others_fall_silent(start_cluster, case):

@@ -37,6 +37,11 @@ Key new_key() {
   return key;
 }
 
+bool add_to_subject(X509* certificate, const std::string& name) {
+  return X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "O", MBSTRING_ASC,
+                                    bytes_of(name).data(), -1, -1, 0) != 0;
+}
+
 using Extensions = std::initializer_list<std::pair<int, std::string>>;
 
 // Self-signed if there is no `issuer`.
@@ -52,8 +57,7 @@ Certificate issue(const std::string& subject, EVP_PKEY* key, X509* issuer, EVP_P
           // From yesterday, for machines whose clocks are behind.
           X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) &&
           X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDays, 0, nullptr) &&
-          X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "O", MBSTRING_ASC,
-                                     bytes_of(subject).data(), -1, -1, 0) &&
+          add_to_subject(certificate, subject) &&
           X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) &&
           X509_set_pubkey(certificate, key));
   X509V3_CTX context{};
@@ -65,6 +69,13 @@ Certificate issue(const std::string& subject, EVP_PKEY* key, X509* issuer, EVP_P
   }
   require(X509_sign(certificate, issuer_key, EVP_sha256()) > 0);
   return made;
+}
+
+auto* read_pem(const Path& path, const auto& read) {
+  const std::unique_ptr<BIO, Releaser<BIO_free>> file(BIO_new_file(path.c_str(), "r"));
+  auto* const object = file ? read(file.get(), nullptr, nullptr, nullptr) : nullptr;
+  require(object != nullptr);
+  return object;
 }
 
 void write_pem(const Path& path, mode_t mode, const auto& write) {
@@ -182,6 +193,21 @@ ClusterFolder with_certificates_in(const Path& into, const ClusterFolder& folder
       write_file_durably(copy, bytes_of(contents), kOwnerOnly);
   }
   return {folder.path, into};
+}
+
+ClusterFolder with_authority_named(const std::string& name, const Path& into,
+                                   const ClusterFolder& folder) {
+  ClusterFolder made = with_certificates_in(into, folder);
+  const Key key(read_pem(made.private_key_file(), PEM_read_bio_PrivateKey));
+  const Certificate authority(read_pem(made.authority_file(), PEM_read_bio_X509));
+  const Certificate certificate(read_pem(made.certificate_file(), PEM_read_bio_X509));
+  require(add_to_subject(authority.get(), name) && X509_set_pubkey(authority.get(), key.get()));
+  for (X509* const each : {authority.get(), certificate.get()})
+    require(X509_set_issuer_name(each, X509_get_subject_name(authority.get())) &&
+            X509_sign(each, key.get(), EVP_sha256()) > 0);
+  write_certificate(made.authority_file(), kOwnerOnly, authority);
+  write_certificate(made.certificate_file(), kOwnerOnly, certificate);
+  return made;
 }
 
 std::string cluster_identity(const ClusterFolder& folder) {

@@ -19,6 +19,9 @@ void renew_cluster(const ClusterFolder& folder, const ClusterSettings& settings)
 // The cluster folder, with its certificates read from a copy that this makes in `into`. A running
 // coordinator and its etcd read them again and again, and must not see them being renewed.
 ClusterFolder with_certificates_in(const Path& into, const ClusterFolder& folder);
+// The same, but signed anew with `coordinator.key`. They accept only those made with that name.
+ClusterFolder with_authority_named(const std::string& name, const Path& into,
+                                   const ClusterFolder& folder);
 
 // What ties the coordinators' disks to this cluster: the digest of its first authority.
 std::string cluster_identity(const ClusterFolder& folder);

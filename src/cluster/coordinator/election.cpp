@@ -38,9 +38,12 @@ bool has_enough_members(const Site& site, EtcdClient& etcd) {
 
 // A member that has skipped a transaction skips all later ones, though its head may look sound.
 bool Election::lags_behind(const Head& head) const {
-  const Index ready = peers_.count(&Greeting::ready);
+  const auto is_beside_it = [circle = peers_.own().circle](const Greeting& other) {
+    return other.ready && other.circle == circle;
+  };
+  const Index ready = peers_.count(is_beside_it);
   return ready > 0 && ready == peers_.count([&](const Greeting& other) {
-    return other.ready && other.sequence > head.sequence;
+    return is_beside_it(other) && other.sequence > head.sequence;
   });
 }
 
@@ -103,14 +106,15 @@ bool Election::should_relieve(const Greeting& leader, double now) {
 }
 
 // Only workers can vouch for them. A coordinator that has run ever since passes that on, for it
-// would know an old disk among the others by its age. So does the head, in case that coordinator
+// would know an old disk in its circle by its age. So does the head, in case that coordinator
 // stopped before it was next greeted.
 leader::Records Election::standing_of_records() const {
   const Greeting own = peers_.own();
   const auto leading = leadership();
-  const bool has_been_told =
-      (head_ && std::ranges::count(head_->granted_pleas, own.plea) > 0) ||
-      peers_.count([](const Greeting& other) { return !other.unvouched; }) > 0;
+  const bool has_been_told = (head_ && std::ranges::count(head_->granted_pleas, own.plea) > 0) ||
+                             peers_.count([&](const Greeting& other) {
+                               return !other.unvouched && other.circle == own.circle;
+                             }) > 0;
   if (!own.unvouched || (leading ? leading->is_vouched_for() : has_been_told))
     return leader::Records::current;
   const auto is_own_history = [](const Greeting& each) {

@@ -41,8 +41,9 @@ void Leadership::stop() {
   committer_.join();
 }
 
-bool Leadership::is_in_doubt() const {
-  return !site_.alone() && term_.stalled_seconds() > kDoubtSeconds * term_.slowness();
+bool Leadership::is_in_doubt(double called_at) const {
+  const double unconfirmed = std::max(term_.stalled_seconds(), called_at - term_.lasted_at());
+  return !site_.alone() && unconfirmed > kDoubtSeconds * term_.slowness();
 }
 
 std::string Leadership::failure() const {

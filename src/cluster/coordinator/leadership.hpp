@@ -27,7 +27,9 @@ class Leadership {
   // The methods below need this to have been true.
   bool is_serving() const { return loaded_ && !is_over(); }
   // Whether it may have been cut off from the other coordinators.
-  bool is_in_doubt() const;
+  // So it is for a worker that called long after the last commit: this process may have been
+  // frozen, and that worker restored with the other coordinators.
+  bool is_in_doubt(double called_at) const;
   // Why it ended before it could serve, if it did.
   std::string failure() const;
   void set_slowness(double slowness) { term_.set_slowness(slowness); }

@@ -184,7 +184,7 @@ void WorkerLinks::send(const NodeName& worker, Bulletin bulletin) {
   const auto found = lines_.find(worker);
   if (found == lines_.end() || found->second->term != bulletin.common.term) return;
   // Without orders a worker tries every coordinator, this one included, and so finds any successor.
-  if (!leadership || leadership->is_in_doubt())
+  if (!leadership || leadership->is_in_doubt(found->second->opened_at))
     return found->second->link->send(flatten(CoordinatorReply{.backlog = leaders_backlog_}));
   const std::shared_ptr<Link> link = found->second->link;
   lock.unlock();

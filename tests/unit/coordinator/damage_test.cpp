@@ -363,7 +363,8 @@ TEST(Head, AStoreThatHasLostItIsNotTakenForANewOne) {
   const TestCluster cluster(1);
   const Site site{cluster.folder(), cluster.folder().settings(), cluster.settings(0),
                   cluster.data_folder(0)};
-  const EtcdProcess process(site, site.settings.coordinators, EtcdStart::resume_or_found);
+  const EtcdProcess process(site, site.settings.coordinators, EtcdStart::resume_or_found,
+                            site.cluster);
   EtcdClient etcd(site.own.etcd_client, site.cluster);
   ASSERT_TRUE(eventually([&] { return !read_head(etcd, Seconds(1)); }));
   etcd.swap("heae", std::nullopt, kOldHead, {}, Seconds(20));

@@ -12,7 +12,9 @@ struct Member {
   EtcdClient etcd{site.own.etcd_client, site.cluster};
   std::optional<EtcdProcess> process;
 
-  void start(EtcdStart how) { process.emplace(site, site.settings.coordinators, how); }
+  void start(EtcdStart how) {
+    process.emplace(site, site.settings.coordinators, how, site.cluster);
+  }
   Path wal() const {
     return etcd_folder(site) / "member/wal/0000000000000000-0000000000000000.wal";
   }

@@ -45,5 +45,17 @@ TEST_F(Forks, AreNotMadeByABackupThatWasGivenUp) {
   EXPECT_FALSE(is_outnumbered("c", disks, 3));
 }
 
+TEST_F(Forks, TheNewestFolderPrevailsOverASecondRestoreHoweverLongTheThirdHadRun) {
+  vouch();
+  meet_restores(disks["a"], "a", disks["b"], true);
+  disks["a"].age = 15;
+  disks["a"].witnessed["b"] = 15;
+  disks["b"].age = disks["b"].vouched_age = 12;
+  begin_spell(disks["b"]);
+  note_restore(disks["b"], "b");
+  disks["b"].doubted = disks["b"].was_overruled = true;
+  EXPECT_EQ(newer_disks(disks, 2), std::vector<std::string>{"a"});
+}
+
 }  // namespace
 }  // namespace millrace::coordinator

@@ -125,7 +125,7 @@ void move_aside(const Site& site, const Path& etcd_data) {
 
 }  // namespace
 
-MILLRACE_JSON(Restore, name, age, is_vouched_for)
+MILLRACE_JSON(Restore, name, age, is_vouched_for, is_backed_up)
 MILLRACE_JSON(DiskRecord, owner, age, witnessed, workers, joining, doubted, doubt, spells,
               shared_doubts, vouched_age, stamp, witnessed_vouched, upgraded_age, heir, restores,
               was_overruled)
@@ -188,17 +188,17 @@ std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& di
                                      Index majority) {
   if (std::ranges::none_of(disks, [](const auto& disk) { return disk.second.doubted; })) return {};
   DiskAges known;  // to disks that are not doubted, which shows an old copy among those
-  for (const auto& [name, disk] : disks)
-    for (const auto& [other, age] : disk.witnessed)
-      if (!disk.doubted) known[other] = std::max(known[other], age);
+  for (const auto& witness : disks)
+    for (const auto& disk : disks)
+      if (!witness.second.doubted)
+        known[disk.first] = std::max(known[disk.first], age_seen_by(witness, disk));
   std::vector<std::string> names;
   for (const auto& [name, disk] : disks)
     if (!disk.doubted && !disk.joining && disk.age > 0 && disk.age >= known[name])
       names.push_back(name);
   const auto is_abandoned = [&](const std::string& name) {
     return std::ranges::any_of(disks, [&](const auto& other) {
-      return other.second.doubted && !other.second.was_overruled &&
-             has_left_behind(other.second, *disks.find(name));
+      return other.second.doubted && has_abandoned(other.second, *disks.find(name));
     });
   };
   // A majority of them would start their etcds anyway, and those must not meet the doubted.

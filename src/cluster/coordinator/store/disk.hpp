@@ -17,6 +17,7 @@ struct Restore {
   std::string name;  // the coordinator's
   Index age = 0;     // of the copy
   bool is_vouched_for = false;
+  bool is_backed_up = false;  // a copy of the records that went on from it has been started
   bool operator==(const Restore&) const = default;
 };
 
@@ -62,7 +63,8 @@ void remove_stamps_but(const Site& site, Index kept);
 // Doubted disks go on ageing, so ages alone would take the newer folders for old ones when they are
 // put back. Of `disks`, by name, these are the ones that the doubted must give way to: a majority,
 // or else one that has seen all that was ever vouched for on the doubted. Ages say nothing of one
-// that their restore has left behind, which counts if they were overruled. Empty if there are none.
+// that a restore has left behind, which counts if that restore was overruled. Empty if there are
+// none.
 std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& disks,
                                      Index majority);
 

@@ -44,8 +44,9 @@ enum class EtcdStart {
 class EtcdProcess {
  public:
   // `members` matter only if it has no data. An election may take `slowness` times the usual.
+  // It talks to other members with the certificates of `circle`.
   EtcdProcess(const Site& site, const std::vector<CoordinatorSettings>& members, EtcdStart start,
-              double slowness = 1);
+              const ClusterFolder& circle, double slowness = 1);
 
   // Nothing while it runs.
   std::optional<int> exit_status() { return child_.status(); }

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/store/forks.hpp"
 
 #include <algorithm>
+#include <functional>
 
 namespace millrace::coordinator {
 namespace {
@@ -32,7 +33,17 @@ bool has_left_behind(const DiskRecord& restored, const Disks::value_type& other)
   });
 }
 
+// Workers that refute a backup say nothing against a restore from before that was made.
+bool has_abandoned(const DiskRecord& restored, const Disks::value_type& other) {
+  DiskRecord standing = restored;
+  if (restored.was_overruled)
+    std::erase_if(standing.restores, [](const auto& each) { return !each.second.is_backed_up; });
+  return has_left_behind(standing, other);
+}
+
 void note_restore(DiskRecord& record, const std::string& name) {
+  for (auto& [spell, restore] : record.restores)
+    restore.is_backed_up |= restore.is_vouched_for && !record.doubted;
   if (std::ranges::none_of(record.restores, [&](const auto& each) {
         return each.second == Restore{name, record.age};
       }))
@@ -54,6 +65,11 @@ void meet_restores(DiskRecord& record, const std::string& name, const DiskRecord
 }
 
 void adopt_restores(DiskRecord& record, const std::string& name, const Disks& others) {
+  if (std::ranges::any_of(others, std::bind_front(have_forked, Disks::value_type{name, record}))) {
+    record.witnessed.clear();
+    record.witnessed_vouched.clear();
+    record.vouched_age = 0;
+  }
   std::erase_if(record.restores, [&](const auto& each) {
     return each.second.is_vouched_for || each.second.name == name;
   });
@@ -62,6 +78,11 @@ void adopt_restores(DiskRecord& record, const std::string& name, const Disks& ot
 
 bool have_forked(const Disks::value_type& one, const Disks::value_type& other) {
   return has_left_behind(one.second, other) || has_left_behind(other.second, one);
+}
+
+Index age_seen_by(const Disks::value_type& witness, const Disks::value_type& disk) {
+  const DiskAges& seen = witness.second.witnessed;
+  return seen.contains(disk.first) && !have_forked(witness, disk) ? seen.at(disk.first) : 0;
 }
 
 bool is_outnumbered(const std::string& name, const Disks& disks, Index majority) {

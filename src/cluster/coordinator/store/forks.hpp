@@ -17,12 +17,16 @@ void vouch_for_restore(DiskRecord& record, const std::string& name);
 // Before it witnesses the other's age. It takes all the notes if they `share_a_quorum`.
 void meet_restores(DiskRecord& record, const std::string& name, const DiskRecord& other,
                    bool share_a_quorum);
-// For a disk that is about to fetch the others' records.
+// For a disk that is about to fetch the others' records. It forgets the ages of another history.
 void adopt_restores(DiskRecord& record, const std::string& name, const Disks& others);
 
 bool has_left_behind(const DiskRecord& restored, const Disks::value_type& other);
-// Whether either has.
+// The same, unless the workers that have overruled it may know the other's history.
+bool has_abandoned(const DiskRecord& restored, const Disks::value_type& other);
+// Whether either has left the other behind.
 bool have_forked(const Disks::value_type& one, const Disks::value_type& other);
+// 0 if they have forked, for each history counts the ages anew.
+Index age_seen_by(const Disks::value_type& witness, const Disks::value_type& disk);
 // Whether it has forked from another, and no majority is on its side.
 bool is_outnumbered(const std::string& name, const Disks& disks, Index majority);
 

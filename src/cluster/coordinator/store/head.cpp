@@ -122,7 +122,7 @@ void Term::commit(const Changes& changes, std::optional<std::uint64_t> digest) {
     require_lasting();
     const std::lock_guard lock(mutex_);
     head_ = std::move(advanced);
-    commit_began_ = 0;
+    lasted_at_ = commit_began_.exchange(0);
     return;
   }
 }

@@ -72,6 +72,8 @@ class Term {
   double slowness() const { return slowness_; }
   // For how long the commit in flight, if any, has been waiting.
   double stalled_seconds() const;
+  // The last moment at which a commit has shown that it lasted.
+  double lasted_at() const { return lasted_at_; }
 
   Head next_head() const;
   // For one thread at a time. Returns once the changes are durable, or ends the term and throws
@@ -97,6 +99,7 @@ class Term {
   std::atomic<bool> over_ = false;
   std::atomic<double> slowness_ = 1;
   std::atomic<double> commit_began_ = 0;  // 0 between commits
+  std::atomic<double> lasted_at_ = monotonic_seconds();
   SharedResult<bool> check_;
 };
 

@@ -10,6 +10,7 @@
 #include "cluster/coordinator/store/etcd_wal.hpp"
 #include "cluster/coordinator/store/forks.hpp"
 #include "cluster/coordinator/store/moves.hpp"
+#include "cluster/coordinator/store/verdicts.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -31,39 +32,6 @@ constexpr double kStrandingSeconds = 5;
 // Until then, newer records that are yet to be put back may name files that these do not.
 bool is_vouched_for(const Greeting& own) { return !own.unvouched && !own.disk.doubted; }
 bool is_in_a_vouched_quorum(const Greeting& other) { return other.ready && is_vouched_for(other); }
-
-// One that was down at the verdict merely lags, unless it is to go on by itself. A copy that
-// another disk shows to be outdated is doubted, just as if the workers had shown that.
-Disks disks_after_verdicts(const Peers& peers) {
-  const Greetings greetings = peers.answering_and_own();
-  Disks stored;
-  for (const auto& [name, greeting] : greetings) stored[name] = greeting.disk;
-  Disks disks = stored;
-  for (const auto& [name, greeting] : greetings) {
-    if (!greeting.sole_survivor && has_missed_verdict(name, stored)) disks[name].doubted = false;
-    if (greeting.is_copy && is_outdated(name, stored))
-      disks[name].doubted = disks[name].was_overruled = true;
-  }
-  return disks;
-}
-
-// One that has just given way is empty, but may still say that it is ready.
-bool have_undoubted_quorum(const Peers& peers, const Disks& disks) {
-  return std::ranges::any_of(peers.answering(), [&](const auto& other) {
-    const auto disk = disks.find(other.first);
-    return other.second.ready && has_taken_part(other) && disk != disks.end() &&
-           !disk->second.doubted;
-  });
-}
-
-// An outdated copy does so even if it was off for the moment in which the newer disk prevailed.
-bool must_give_way(const Site& site, const Peers& peers) {
-  const bool is_only_outdated = !peers.own().disk.doubted;
-  const auto takes_its_place = [&](const Greeting& other) {
-    return other.prevails || (is_only_outdated && other.sole_survivor && !other.disk.doubted);
-  };
-  return peers.count(takes_its_place) > 0 && disks_after_verdicts(peers).at(site.own.name).doubted;
-}
 
 bool has_etcd_data(const Site& site) {
   return std::filesystem::exists(etcd_folder(site) / "member" / "wal");
@@ -93,6 +61,7 @@ EtcdMember::EtcdMember(const Site& site, EtcdClient& etcd, Peers& peers, FileSto
       peers_(peers),
       files_(files),
       membership_(site, etcd, peers),
+      circle_(site, peers),
       damage_watch_(site, etcd, peers),
       supervisor_("looking after etcd", [this] { return supervise(); }),
       janitor_("tidying files", [this] {
@@ -201,7 +170,8 @@ Seconds EtcdMember::supervise() {
     process_.reset();
     rejoins_ = true;
   }
-  if (process_ && !peers_.own().has_quorum() && (is_on_a_losing_fork() || has_started_too_soon()))
+  if (process_ && !peers_.own().has_quorum() &&
+      (circle_.is_wrong() || is_on_a_losing_fork() || has_started_too_soon()))
     process_.reset();
   if (process_ && !site_.alone()) fit_elections_to_disks();
   if (process_ && !site_.alone()) check_addresses();
@@ -209,6 +179,7 @@ Seconds EtcdMember::supervise() {
   if (!process_) {
     started_ = now;
     held_back_ = false;
+    circle_.leave();
     start();
     return Seconds(held_back_ ? kHeldBackSeconds : 0.02);
   }
@@ -258,7 +229,7 @@ void EtcdMember::check_addresses() {
   if (membership_.is_dropped()) return process_.reset();
   if (now - stuck_since_ < patience) return;
   voters_.clear();
-  for (const EtcdMemberInfo& member : members_known_to(site_.own.etcd_peer, site_.cluster)) {
+  for (const EtcdMemberInfo& member : members_known_to(site_.own.etcd_peer, circle_.folder())) {
     if (member.learner) continue;
     voters_.push_back(member.name);
     if (member.name == site_.own.name)
@@ -308,7 +279,7 @@ void EtcdMember::start_alone() {
                          "gone; a new one is being filled from the spare log"
                        : std::string(kNoAnswerYet));
   if (refills) std::filesystem::remove_all(etcd_folder(site_));
-  process_.emplace(site_, site_.settings.coordinators, EtcdStart::resume_or_found);
+  process_.emplace(site_, site_.settings.coordinators, EtcdStart::resume_or_found, circle_.enter());
   voting_ = false;
 }
 
@@ -352,7 +323,8 @@ void EtcdMember::start() {
   const auto resume_or_found = [&] {
     peers_.set(&Greeting::log_end, std::nullopt);
     peers_.start_beside_others();
-    process_.emplace(site_, site_.settings.coordinators, EtcdStart::resume_or_found, slowness_);
+    process_.emplace(site_, site_.settings.coordinators, EtcdStart::resume_or_found,
+                     circle_.enter(), slowness_);
     voting_ = false;
     set_obstacle(std::string(kNoQuorum));
   };
@@ -504,7 +476,7 @@ void EtcdMember::start_beside(const std::vector<EtcdMemberInfo>& listed) {
         {.name = is_own ? site_.own.name : fmt::format("other-{}", members.size()),
          .etcd_peer = Address::parse(member.peer_url.substr(member.peer_url.rfind('/') + 1))});
   }
-  process_.emplace(site_, members, EtcdStart::join);
+  process_.emplace(site_, members, EtcdStart::join, circle_.enter());
   voting_ = false;
   early_exits_ = 0;
 }
@@ -518,14 +490,14 @@ bool EtcdMember::join_survivor() {
   });
   if (survivor == others.end() || survivor->second.ready) return false;
   const CoordinatorSettings settings = site_.find(survivor->first).value();
-  const auto listed = members_known_to(settings.etcd_peer, site_.cluster);
+  const auto listed = members_known_to(settings.etcd_peer, circle_.folder());
   const auto voters = voters_for(site_, settings, listed, others);
   if (!voters || std::ranges::count(*voters, site_.own.name) == 0) return false;
   set_obstacle("this coordinator is catching up from the sole survivor");
   // One after the other, for two etcds that start together wait for each other's version for ever.
   // This throws until those before it answer.
   for (auto earlier = voters->begin(); *earlier != site_.own.name; ++earlier)
-    members_known_to(site_.find(*earlier).value().etcd_peer, site_.cluster);
+    members_known_to(site_.find(*earlier).value().etcd_peer, circle_.folder());
   peers_.take_lost_place();
   start_beside(listed);
   return true;
@@ -541,7 +513,7 @@ void EtcdMember::drop_others_if_none_can_vote() {
       with_records > peers_.count(is_stuck))
     return;
   if (has_dropped_others_ || monotonic_seconds() - started_ < kSettlingSeconds ||
-      voters_for(site_, site_.own, members_known_to(site_.own.etcd_peer, site_.cluster), others))
+      voters_for(site_, site_.own, members_known_to(site_.own.etcd_peer, circle_.folder()), others))
     return;
   if (!has_room_to_go_on_alone()) return;
   set_obstacle("the lost coordinators have moved, so the sole survivor begins a quorum by itself");
@@ -563,7 +535,7 @@ void EtcdMember::go_on_alone() {
   set_copy_aside(site_);  // the only records that count are about to be rewritten
   commit_whole_wal(site_);
   started_ = monotonic_seconds();
-  process_.emplace(site_, site_.settings.coordinators, EtcdStart::without_others);
+  process_.emplace(site_, site_.settings.coordinators, EtcdStart::without_others, circle_.enter());
   voting_ = false;
   has_dropped_others_ = true;
 }

@@ -3,6 +3,7 @@
 // afresh, or if it is alone, is filled again from its spare log.
 #pragma once
 
+#include "cluster/coordinator/store/circles.hpp"
 #include "cluster/coordinator/store/damage_watch.hpp"
 #include "cluster/coordinator/store/etcd_process.hpp"
 #include "cluster/coordinator/store/file_store.hpp"
@@ -60,6 +61,7 @@ class EtcdMember {
   Peers& peers_;
   FileStore& files_;
   Membership membership_;
+  Circle circle_;
 
   std::optional<EtcdProcess> process_;
   double started_ = 0;

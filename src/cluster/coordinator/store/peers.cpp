@@ -15,6 +15,7 @@ namespace millrace::coordinator {
 namespace {
 
 constexpr Seconds kGreetingPatience(1);
+constexpr Index kFirstFormatWithCircles = 5;
 constexpr double kMuchFaster = 5;
 constexpr double kHangingSeconds = 10;
 // The longest for which the coordinators' limits of time are meant.
@@ -23,6 +24,9 @@ constexpr double kUsualWriteSeconds = 0.4;
 // Never 0.
 Index random_name() { return static_cast<Index>(checksum(random_bytes(8)) >> 12) + 1; }
 
+// A sole survivor's spells are of no account until it has broken with the disks that are lost.
+bool passes_on_its_spells(const Greeting& other) { return other.ready && !other.sole_survivor; }
+
 }  // namespace
 
 MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, write_seconds, disk,
@@ -30,7 +34,7 @@ MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, w
               has_damaged_head, has_sound_entries, lack_of_room, backlog, listening, process,
               reached, plea, free_disk_bytes, descriptor_limit, key_stage, key_cluster,
               key_leaves_out, has_wrong_key, write_failure, has_moved, log_end, linked_workers,
-              key_name, dropped_keys)
+              key_name, dropped_keys, circle)
 
 bool Greeting::is_much_faster_than(const Greeting& other) const {
   return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&
@@ -116,7 +120,9 @@ Seconds Peers::greet(const std::string& name, HttpsClient& client) {
   try {
     const auto response = client.post(fmt::format("{}hello", kPeerPrefix), "", kGreetingPatience);
     if (response.status != 200) fail<Unavailable>("it answered {}", response.body);
-    note({.greeting = Json::parse(response.body).get<Greeting>()});
+    auto greeting = Json::parse(response.body).get<Greeting>();
+    if (greeting.store_format < kFirstFormatWithCircles) greeting.circle = kFirstCircle;
+    note({.greeting = std::move(greeting)});
   } catch (const std::exception& error) {
     note({.failure = error.what()});
     throw;
@@ -235,11 +241,6 @@ bool Peers::needs_workers() const {
          !own().sole_survivor;
 }
 
-// A sole survivor's spells are of no account until it has broken with the disks that are lost.
-Disks Peers::disks_in_quorum() const {
-  return disks_of([](const Greeting& other) { return other.ready && !other.sole_survivor; });
-}
-
 Disks Peers::disks_of(const std::function<bool(const Greeting&)>& passes) const {
   Disks disks;
   for (const auto& [name, other] : answering())
@@ -258,9 +259,8 @@ bool Peers::has_witnesses() const {
 Index Peers::age_witnessed() const {
   Index age = needs_workers() ? witnesses_.age() : 0;
   const Disks::value_type self{site_.own.name, own().disk};
-  for (auto& [name, greeting] : answering())
-    if (!have_forked(self, {name, greeting.disk}))
-      age = std::max(age, greeting.disk.witnessed[site_.own.name]);
+  for (const auto& [name, greeting] : answering())
+    age = std::max(age, age_seen_by({name, greeting.disk}, self));
   return age;
 }
 
@@ -272,10 +272,10 @@ void Peers::grow_older() {
   if (self.ready && !self.unvouched && !record.doubted) record.vouched_age = record.age;
   Index workers = self.workers;
   for (const auto& [name, greeting] : answering()) {
-    meet_restores(record, site_.own.name, greeting.disk, self.ready && greeting.ready);
+    meet_restores(record, site_.own.name, greeting.disk, self.shares_a_quorum_with(greeting));
     record.witnessed[name] = std::max(record.witnessed[name], greeting.disk.age);
     Index& vouched = record.witnessed_vouched[name];
-    if (self.ready && greeting.ready) vouched = std::max(vouched, greeting.disk.vouched_age);
+    if (self.shares_a_quorum_with(greeting)) vouched = std::max(vouched, greeting.disk.vouched_age);
     workers = std::max(workers, greeting.workers);
   }
   if (workers > 0) record.workers = workers;
@@ -284,6 +284,8 @@ void Peers::grow_older() {
 
 void Peers::begin_joining() {
   DiskRecord record = own().disk;
+  // First, while its spells still tell which history it is from.
+  adopt_restores(record, site_.own.name, disks_of(&Greeting::ready));
   record.joining = true;
   record.heir.clear();
   begin_first_spell(record);
@@ -291,9 +293,8 @@ void Peers::begin_joining() {
                      return other.ready && (other.disk.doubted || other.sole_survivor);
                    }) > 0;
   if (record.doubted && count(&Greeting::is_copy) > 0) record.stamp = kStampOfACopy;
-  Disks quorum = disks_in_quorum();
+  Disks quorum = disks_of(passes_on_its_spells);
   note_quorum(record, quorum);
-  adopt_restores(record, site_.own.name, disks_of(&Greeting::ready));
   // It is about to have all that they have, and so is no longer outdated.
   for (auto& [name, other] : quorum)
     record.vouched_age = std::max(record.vouched_age, other.witnessed_vouched[site_.own.name]);
@@ -346,10 +347,12 @@ void Peers::follow_verdict() {
   DiskRecord record = self.disk;
   record.doubted = self.refuted.value_or(record.doubted);
   for (const auto& [name, other] : answering())
-    if (other.ready) record.doubted = other.refuted.value_or(record.doubted);
+    if (self.shares_a_quorum_with(other)) record.doubted = other.refuted.value_or(record.doubted);
   if (record.doubted && !self.disk.doubted && !self.sole_survivor) record.was_overruled = true;
   if (!site_.alone() && record.doubt == 0) begin_spell(record);  // of a new cluster
-  note_quorum(record, disks_in_quorum());
+  note_quorum(record, disks_of([&](const Greeting& other) {
+                return self.shares_a_quorum_with(other) && passes_on_its_spells(other);
+              }));
   if (!self.unvouched && !record.doubted) vouch_for_restore(record, site_.own.name);
   if (record != self.disk) store(record);
   if (self.unvouched || record.doubted || is_overwritten_) return;

@@ -19,6 +19,9 @@
 
 namespace millrace::coordinator {
 
+// Of a cluster that was never restored, and of 0.4.0. It has the cluster's own certificates.
+inline constexpr Index kFirstCircle = 0;
+
 struct Greeting {
   Index pid = 0;
   Index process = 0;  // at random, for two machines may well give the same pid
@@ -62,12 +65,17 @@ struct Greeting {
   // address.
   std::optional<bool> has_moved;
   std::optional<LogEnd> log_end;  // once it has stopped its etcd for that
+  std::optional<Index> circle;    // as in circles.hpp, while its etcd runs
 
   bool has_slow_disk() const { return write_seconds >= 0.3; }
   bool is_much_faster_than(const Greeting& other) const;
   bool hears_workers_that_miss(const Greeting& leader) const;
   bool reaches_more_workers_than(const Greeting& leader) const;
   bool has_quorum() const { return ready || has_damaged_head; }
+  // `ready` alone does not show that, for it outlasts a freeze by some seconds.
+  bool shares_a_quorum_with(const Greeting& other) const {
+    return ready && other.ready && circle == other.circle;
+  }
   bool is_damaged() const { return has_damaged_head || has_sound_entries == false; }
   // What is wrong with it, for people. Empty if nothing is.
   std::string trouble() const;
@@ -156,7 +164,6 @@ class Peers {
 
   Seconds greet(const std::string& name, HttpsClient& client);
   bool needs_workers() const;
-  Disks disks_in_quorum() const;
   Disks disks_of(const std::function<bool(const Greeting&)>& passes) const;
   // Gives the time, from which a disk that hangs is timed.
   double begin_writing();
