@@ -16,6 +16,7 @@ constexpr std::size_t kMostProbes = 256;
 constexpr double kCountingSeconds = 1.25 * kHeartbeatSeconds;
 // A worker that has had no answer repeats its call ever more seldom, but within this time.
 constexpr double kLongestRepeatSeconds = 12;
+constexpr double kEchoSeconds = 3;
 
 Index term_of(const std::shared_ptr<Leadership>& leadership) {
   return leadership ? leadership->term() : 0;
@@ -67,16 +68,24 @@ WorkerLinks::~WorkerLinks() {
   closing_ = true;
   backlog_.detach();
   lines_.clear();
+  linked_.clear();
+  sounded_.clear();
   probes_.clear();
 }
 
 void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame) {
+  const auto count_as_linked = [&] {
+    const std::lock_guard lock(mutex_);
+    if (!closing_) linked_.insert(line);
+    sounded_.erase(line);
+  };
   if (!line->is_welcome) {
     HelloAnswer answer = answer_hello(frame);
     line->is_welcome = answer.is_welcome;
-    if (line->is_welcome) ++linked_;
+    if (line->is_welcome) count_as_linked();
     return line->link->send(std::move(answer.frame));
   }
+  if (is_echo(frame)) return count_as_linked();
   const auto summary = unflatten<Summary>(frame);
   const Report* const own = summary.own_report();
   heard_now_ += std::ssize(summary.reports) - Index{own != nullptr};
@@ -137,8 +146,9 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
 // not show a crash. A storage port that refuses or drops a connection straight away does, if
 // no other coordinator can open it.
 void WorkerLinks::on_close(const std::shared_ptr<Line>& line) {
-  if (std::exchange(line->is_welcome, false)) --linked_;
   const std::lock_guard lock(mutex_);
+  linked_.erase(line);
+  sounded_.erase(line);
   const auto found = lines_.find(line->worker);
   if (found == lines_.end() || found->second != line) return;
   lines_.erase(found);
@@ -204,7 +214,28 @@ Index WorkerLinks::waiting() {
                                [&](auto& entry) { return entry.second->counted_at > since; });
 }
 
+Index WorkerLinks::linked() {
+  const std::lock_guard lock(mutex_);
+  return std::ssize(linked_);
+}
+
+// An idle link outlasts a power cut or a partition by minutes. So a coordinator tries its links
+// whenever their number would let it take over.
+void WorkerLinks::sound_links() {
+  const double now = monotonic_seconds();
+  if (now - sounded_at_ < kEchoSeconds + backlog()) return;
+  sounded_at_ = now;
+  const bool would_take_over = peers_.count([own = peers_.own()](const Greeting& other) {
+    return other.leading && own.reaches_more_workers_than(other);
+  }) > 0;
+  const std::lock_guard lock(mutex_);
+  for (const auto& silent : std::exchange(sounded_, {})) linked_.erase(silent);
+  if (would_take_over) sounded_ = linked_;
+  for (const auto& line : sounded_) line->link->send(echo_frame());
+}
+
 void WorkerLinks::poll() {
+  sound_links();
   const auto period = static_cast<Index>(monotonic_seconds() / kCountingSeconds);
   const auto leadership = election_.leadership();
   // Each that a leader hears stands for all those whose turn has not come.

@@ -19,8 +19,9 @@ class WorkerLinks {
   void poll();
   // About how many workers it has heard lately, directly or by relays.
   Index heard() const { return heard_before_; }
-  // Each worker keeps a link to every coordinator that it can reach.
-  Index linked() const { return linked_; }
+  // Each worker keeps a link to every coordinator that it can reach. One that has failed to echo
+  // does not count.
+  Index linked();
   // How long one waits to be read, in seconds.
   double backlog() const { return backlog_.seconds(); }
 
@@ -34,6 +35,7 @@ class WorkerLinks {
   void on_frame(const std::shared_ptr<Line>& line, const Bytes& frame);
   void on_close(const std::shared_ptr<Line>& line);
   Index waiting();
+  void sound_links();
   void probe_unheard(const Leadership& leadership);
   // With the mutex held.
   void probe(const std::shared_ptr<Line>& line);
@@ -44,13 +46,15 @@ class WorkerLinks {
   Peers& peers_;
   std::mutex mutex_;
   std::map<NodeName, std::shared_ptr<Line>> lines_;  // each worker's newest
+  std::set<std::shared_ptr<Line>> linked_;
+  std::set<std::shared_ptr<Line>> sounded_;  // those of them whose echo is awaited
+  double sounded_at_ = 0;
   std::deque<Probe> probes_;
   Index term_ = 0;
   std::optional<double> roll_call_at_;
   bool closing_ = false;
   std::atomic<Index> period_ = 0;
   std::atomic<Index> heard_now_ = 0;
-  std::atomic<Index> linked_ = 0;
   Index heard_before_ = 0;
   std::atomic<double> heartbeat_seconds_ = kHeartbeatSeconds;  // as it last asked, if it leads
   SecondOpinion second_opinion_;

@@ -5,6 +5,8 @@
 namespace millrace::inline protocol {
 namespace {
 
+constexpr std::string_view kEcho = "?";  // no summary or reply is that short
+
 Index protocol_in(ByteView frame) { return parse_cbor(frame).value("protocol", Index{1}); }
 
 std::string mismatch(Index workers, Index coordinators) {
@@ -33,5 +35,8 @@ std::optional<std::string> refusal_in(ByteView answer) {
   if (coordinators == kProtocolVersion) return std::nullopt;
   return mismatch(kProtocolVersion, coordinators);
 }
+
+Bytes echo_frame() { return {kEcho.begin(), kEcho.end()}; }
+bool is_echo(ByteView frame) { return text_of(frame) == kEcho; }
 
 }  // namespace millrace::inline protocol

@@ -24,4 +24,8 @@ HelloAnswer answer_hello(ByteView hello);
 // Why the worker cannot work with the coordinator that gave this answer, if it cannot.
 std::optional<std::string> refusal_in(ByteView answer);
 
+// A coordinator may send this at any later time, and the worker sends it back.
+Bytes echo_frame();
+bool is_echo(ByteView frame);
+
 }  // namespace millrace::inline protocol

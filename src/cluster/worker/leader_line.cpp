@@ -158,6 +158,7 @@ void LeaderLine::connect(Coordinator& coordinator) {
     if (std::exchange(is_first, false))
       return if_current(
           [this, &coordinator, mismatch = refusal_in(frame)] { on_hello(coordinator, mismatch); });
+    if (is_echo(frame)) return if_current([&coordinator] { coordinator.link->send(echo_frame()); });
     if_current([this, &coordinator, reply = unflatten<CoordinatorReply>(frame)]() mutable {
       on_reply(coordinator, std::move(reply));
     });
