@@ -1,4 +1,4 @@
-# Open: one coordinator's later key locks the workers out of a restored cluster
+# One coordinator's later key locks the workers out of a restored cluster
 
 **Found by.** A model that tested the fixes for restored and moved coordinators.
 
@@ -7,7 +7,12 @@ folder and the later `node.key`. `nodes` blamed the other two. After a change of
 
 **Cause.** In `describe_key`, a key that any coordinator has dropped is wrong, however many have it.
 
-**Fix.** None yet, and none was tried. The coordinators' keys are just as when two are rebuilt with a leaked key, where the majority must lose.
-Only the workers tell the two apart, and counting them must not let whoever has a leaked key pose as workers.
+**Fix.** The keys are just as when two coordinators are rebuilt with a leaked one, where the majority must lose. But there the records have been
+used with the later key, and here they have not. So `disk.json` notes the last key that a worker or most coordinators used with its records.
+A later key is *undone* if no disk of this history has that note, no worker calls with it, and workers call a restored coordinator with a key that it dropped.
+Counting workers alone would have let whoever has a leaked key pose as them.
 
-**Test.** `test_a_later_key_does_not_outvote_a_cluster_that_was_restored`, which is expected to fail.
+**Test.** `test_a_later_key_does_not_outvote_a_cluster_that_was_restored`. `test_a_worker_with_the_dropped_key_does_not_bring_it_back_while_the_rest_are_off`
+guards the other side.
+
+**Cost and limit.** One more field. If any worker still calls with the later key, that key counts, and `nodes` says to copy it to the others.

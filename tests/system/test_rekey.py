@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -229,9 +230,7 @@ def test_two_coordinators_that_are_rebuilt_with_the_dropped_key_do_not_outvote_t
         assert node["leader"] == ("node.key" not in node["note"]) == (node["name"] == survivor)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="only workers could tell it from two that were rebuilt with the old key")
-def test_a_later_key_does_not_outvote_a_cluster_that_was_restored(machines, tmp_path):
+def restore_all_but_the_third_to_before_a_rekey(machines: Machines, tmp_path: Path) -> None:
     *pair, third = COORDINATORS
     restored = pair + WORKERS
     machines.crash(*restored, third)
@@ -245,7 +244,15 @@ def test_a_later_key_does_not_outvote_a_cluster_that_was_restored(machines, tmp_
     for name in restored:
         shutil.rmtree(machines.root / name)
         (tmp_path / "backup" / name).rename(machines.root / name)
-    shutil.rmtree(machines.root / third / "data")
+
+
+@pytest.mark.parametrize("is_emptied", [True, False])
+def test_a_later_key_does_not_outvote_a_cluster_that_was_restored(machines, tmp_path, is_emptied):
+    *pair, third = COORDINATORS
+    restored = pair + WORKERS
+    restore_all_but_the_third_to_before_a_rekey(machines, tmp_path)
+    if is_emptied:
+        shutil.rmtree(machines.root / third / "data")
     machines.start(*restored)
     wait_until(lambda: machines.cluster.command("nodes", status=None).returncode == 0)
     machines.start(third)
@@ -257,6 +264,33 @@ def test_a_later_key_does_not_outvote_a_cluster_that_was_restored(machines, tmp_
                     if node["role"] == "coordinator" and "node.key" in node["note"]]
 
     assert wait_until(blamed, 30) == [third]
+    machines.await_nodes()
+    machines.crash(*COORDINATORS, *WORKERS)
+    machines.start(third, *restored)
+    machines.await_nodes()
+    machines.crash(machines.cluster.nodes(leader=True)[0]["name"])
+    machines.await_nodes()
+    assert machines.cluster.nodes(leader=True)[0]["name"] in pair
+
+
+def test_a_worker_with_the_dropped_key_does_not_bring_it_back_while_the_rest_are_off(machines):
+    survivor, *lost = COORDINATORS
+    machines.crash("d", survivor)
+    data = machines.root / survivor / "data"
+    shutil.copytree(data.rename(machines.root / "moved"), data)  # which looks like a restore
+    machines.start(survivor)
+    machines.await_nodes()
+    machines.cluster.command("cluster", "rekey", "--without-absent")
+    machines.crash(*machines.processes)
+    for name in lost:
+        shutil.rmtree(machines.root / name)
+        shutil.copytree(machines.cluster.folder, machines.root / name)
+    (data / "sole-survivor").touch()
+    machines.start(*COORDINATORS, "d")
+    wait_until(lambda: "leading in term" in (machines.root / survivor / "log").read_text())
+    machines.start("a", "b", "c")
+    wait_until(lambda: machines.cluster.command("nodes", status=None).returncode == 0)
+    assert not any("leading in term" in (machines.root / name / "log").read_text() for name in lost)
 
 
 def test_a_worker_that_is_left_out_cannot_fetch_the_key_under_another_name(machines):

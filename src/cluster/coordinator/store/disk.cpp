@@ -128,7 +128,7 @@ void move_aside(const Site& site, const Path& etcd_data) {
 MILLRACE_JSON(Restore, name, age, is_vouched_for, is_backed_up)
 MILLRACE_JSON(DiskRecord, owner, age, witnessed, workers, joining, doubted, doubt, spells,
               shared_doubts, vouched_age, stamp, witnessed_vouched, upgraded_age, heir, restores,
-              was_overruled)
+              was_overruled, key_in_use)
 
 std::optional<DiskRecord> read_disk_record(const Site& site) {
   const Path file = record_file(site);

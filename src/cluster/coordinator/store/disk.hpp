@@ -42,6 +42,7 @@ struct DiskRecord {
   std::string heir;            // as in moves.hpp, until it has begun to join that one
   std::map<Index, Restore> restores;  // that it has met, by the spells that they began
   bool was_overruled = false;         // its present doubt began with the workers, not a survivor
+  std::string key_in_use;  // the name of the last node.key that it saw used with these records
   bool operator==(const DiskRecord&) const = default;
 };
 

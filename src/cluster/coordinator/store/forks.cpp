@@ -69,6 +69,7 @@ void adopt_restores(DiskRecord& record, const std::string& name, const Disks& ot
     record.witnessed.clear();
     record.witnessed_vouched.clear();
     record.vouched_age = 0;
+    record.key_in_use.clear();
   }
   std::erase_if(record.restores, [&](const auto& each) {
     return each.second.is_vouched_for || each.second.name == name;

@@ -17,7 +17,7 @@ void vouch_for_restore(DiskRecord& record, const std::string& name);
 // Before it witnesses the other's age. It takes all the notes if they `share_a_quorum`.
 void meet_restores(DiskRecord& record, const std::string& name, const DiskRecord& other,
                    bool share_a_quorum);
-// For a disk that is about to fetch the others' records. It forgets the ages of another history.
+// For a disk that is about to fetch the others' records. It forgets what it saw in another history.
 void adopt_restores(DiskRecord& record, const std::string& name, const Disks& others);
 
 bool has_left_behind(const DiskRecord& restored, const Disks::value_type& other);

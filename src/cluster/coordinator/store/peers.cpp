@@ -34,7 +34,7 @@ MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, w
               has_damaged_head, has_sound_entries, lack_of_room, backlog, listening, process,
               reached, plea, free_disk_bytes, descriptor_limit, key_stage, key_cluster,
               key_leaves_out, has_wrong_key, write_failure, has_moved, log_end, linked_workers,
-              key_name, dropped_keys, circle)
+              key_name, dropped_keys, circle, name, sees_key_in_use)
 
 bool Greeting::is_much_faster_than(const Greeting& other) const {
   return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&
@@ -76,7 +76,8 @@ std::string peer_token(const ClusterFolder& cluster) {
 
 Peers::Peers(const Site& site)
     : site_(site),
-      own_{.pid = ::getpid(),
+      own_{.name = site.own.name,
+           .pid = ::getpid(),
            .process = random_name(),
            .data_dir = std::filesystem::absolute(site.data_folder),
            .build = build_id(),
@@ -354,6 +355,7 @@ void Peers::follow_verdict() {
                 return self.shares_a_quorum_with(other) && passes_on_its_spells(other);
               }));
   if (!self.unvouched && !record.doubted) vouch_for_restore(record, site_.own.name);
+  if (self.sees_key_in_use) record.key_in_use = self.key_name;
   if (record != self.disk) store(record);
   if (self.unvouched || record.doubted || is_overwritten_) return;
   // Anew at each start, or a restore that skips unchanged files, as rsync does, would keep it.

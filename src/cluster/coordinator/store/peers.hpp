@@ -23,6 +23,7 @@ namespace millrace::coordinator {
 inline constexpr Index kFirstCircle = 0;
 
 struct Greeting {
+  std::string name;
   Index pid = 0;
   Index process = 0;  // at random, for two machines may well give the same pid
   // The process that answers it at each other's address, by the owner of its disk.
@@ -60,6 +61,7 @@ struct Greeting {
   std::string key_name;                // of the one that it calls with
   std::set<std::string> dropped_keys;  // their names
   bool has_wrong_key = false;          // so it would shut workers out, or let others in, if it led
+  bool sees_key_in_use = false;        // by a worker, or by most coordinators
   double backlog = 0;                  // seconds for which a heartbeat waits to be read
   // As in moves.hpp. Once it is stuck without a quorum: whether its etcd lists it at another
   // address.
