@@ -247,6 +247,21 @@ def test_one_that_was_off_as_the_whole_cluster_was_restored_joins_afresh(
         assert (nodes.data(third) / "set-aside").exists()
 
 
+def test_one_that_claimed_to_be_newer_just_as_the_backups_were_vouched_for_joins_them(
+    start_cluster, case, tmp_path
+):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        third = nodes.coordinators[-1]
+        job, rows = restore_all_but_the_third(nodes, case, tmp_path)
+        (nodes.data(third) / "sole-survivor").write_text(
+            "this coordinator has the newest records\n")
+        nodes.start(third)
+        wait_until((nodes.data(third) / "set-aside").exists, timeout=30)
+        nodes.wait_for_all()
+        assert cluster.watch(job) == rows
+
+
 @pytest.mark.parametrize("has_run_longer", [False, True])
 def test_a_sole_survivor_does_not_give_way_to_one_that_missed_the_restore(
     start_cluster, case, tmp_path, has_run_longer

@@ -49,6 +49,8 @@ bool are_etcd_ports_free(const Site& site) {
 
 // An administrator makes this file when the other coordinators' disks are gone for good.
 Path survivor_file(const Site& site) { return site.data_folder / "sole-survivor"; }
+// What it holds if the coordinator has made it.
+constexpr std::string_view kOwnClaim = "this coordinator has the newest records\n";
 
 // While it exists, a lone coordinator's etcd holds only a part of its spare log.
 Path refilling_file(const Site& site) { return site.data_folder / "refilling"; }
@@ -156,6 +158,7 @@ Seconds EtcdMember::supervise() {
     std::filesystem::remove(survivor_file(site_));
     spdlog::warn("there is a quorum, so {} has been removed", survivor_file(site_).string());
   }
+  withdraw_overtaken_claim();
   // A survivor may lack the last commits, however long it has been running.
   const bool is_sole = std::filesystem::exists(survivor_file(site_));
   peers_.set(&Greeting::sole_survivor, is_sole);
@@ -405,7 +408,7 @@ bool EtcdMember::awaits_newer_disks() {
   const bool is_sole = std::ssize(newer) < site_.majority();
   const bool prevails = is_newer && (!is_sole || peers_.silent().empty());
   if (prevails && is_sole && !std::filesystem::exists(survivor_file(site_)))
-    write_file_durably(survivor_file(site_), {});
+    write_file_durably(survivor_file(site_), bytes_of(kOwnClaim));
   peers_.set(&Greeting::prevails, prevails);
 
   // A survivor that waits for nobody has called this one.
@@ -421,6 +424,17 @@ bool EtcdMember::awaits_newer_disks() {
         "all of them must be up, and any with those records that has run on must be started again",
         fmt::join(newer, " and ")));
   return true;
+}
+
+// Workers may have vouched for the backups before those could give way.
+void EtcdMember::withdraw_overtaken_claim() {
+  const Path file = survivor_file(site_);
+  if (!std::filesystem::is_regular_file(file) || peers_.count(is_in_a_vouched_quorum) == 0 ||
+      !is_outnumbered(site_.own.name, disks_after_verdicts(peers_), site_.majority()) ||
+      read_file(file) != kOwnClaim)
+    return;
+  membership_.helper().require_quorum(peers_.slowness());
+  std::filesystem::remove(file);
 }
 
 bool EtcdMember::has_started_too_soon() const {

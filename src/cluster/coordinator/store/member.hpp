@@ -36,6 +36,7 @@ class EtcdMember {
   bool is_replaced();
   // Whether its start must wait until some disks have given way to others.
   bool awaits_newer_disks();
+  void withdraw_overtaken_claim();
   // Whether disks that must give way to this one have appeared since its etcd started.
   bool has_started_too_soon() const;
   bool is_on_a_losing_fork() const;
