@@ -29,5 +29,8 @@ is the only member. If its disk is lost just then, it takes `sole-survivor` on a
 acknowledge changes on one disk, as a model that tested restores showed. Now nobody leads until a majority are members:
 `test_one_that_has_gone_on_alone_stores_nothing_until_another_has_joined`.
 
-**Open.** One that was off during the move has been dropped, and needs both others to join, as an empty disk does. Keeping it as a member would
-take a change of addresses inside etcd's files. `test_one_that_was_off_during_a_move_makes_a_quorum_with_one_other` is expected to fail.
+**One that was off during the move** has been dropped, and at first needed both others to join. But of two members each has every commit.
+So half of the members now elect an heir too, if most of all coordinators agree, which keeps the other half from doing the same.
+A member also counts as stranded if it has dropped one that is stuck, since that one need not have moved.
+`test_one_that_was_off_during_a_move_makes_a_quorum_with_one_other`. With five, two that were off and one of the other three still make no quorum,
+for that one may lack commits.

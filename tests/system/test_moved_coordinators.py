@@ -150,14 +150,23 @@ def test_one_that_has_gone_on_alone_stores_nothing_until_another_has_joined(star
         wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="it must join afresh, for which it needs both others")
-def test_one_that_was_off_during_a_move_makes_a_quorum_with_one_other(start_cluster):
-    with Nodes(start_cluster(workers=1, coordinators=3)) as nodes:
+@pytest.mark.parametrize("moved", [3, 2])
+def test_one_that_was_off_during_a_move_makes_a_quorum_with_one_other(start_cluster, case, moved):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
         first, second, absent = nodes.coordinators
-        move_all(nodes)
+        stop_once_all_have_aged(nodes)
+        for name in nodes.coordinators[:moved]:
+            move(cluster, name)
         nodes.start(first, second, *nodes.workers)
         wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
-        nodes.kill(first)
-        nodes.start(absent)
-        wait_until(lambda: any(status == 200 for status, _ in nodes.answers()), timeout=15)
+        rows = {}
+        for failing, returning in (first, absent), (second, first):
+            job = cluster.submit(case())
+            rows[job] = cluster.watch(job)
+            nodes.kill(failing)
+            nodes.start(returning)
+            wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
+            assert {job: cluster.watch(job) for job in rows} == rows
+        nodes.start(second)
+        nodes.wait_for_all()

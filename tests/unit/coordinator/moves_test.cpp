@@ -27,9 +27,15 @@ TEST(Moves, TheHeirHasTheLatestTermAndThenTheLongestLogOfAMajority) {
 
 TEST(Moves, VotesPassOnToTheHeirsHeirAndCountOnlyFromItsMembers) {
   const Greetings all{{"a", voter_for("b")}, {"b", voter_for("c")}, {"c", stopped_at({1, 1})}};
-  EXPECT_TRUE(has_inherited("c", all, {"a", "b", "c", "d", "e"}));
-  EXPECT_FALSE(has_inherited("b", all, {"a", "b", "c", "d", "e"}));
-  EXPECT_FALSE(has_inherited("c", all, {"c", "d", "e"}));
+  EXPECT_TRUE(has_inherited("c", all, {"a", "b", "c", "d", "e"}, 3));
+  EXPECT_FALSE(has_inherited("b", all, {"a", "b", "c", "d", "e"}, 3));
+  EXPECT_FALSE(has_inherited("c", all, {"c", "d", "e"}, 3));
+}
+
+TEST(Moves, HalfOfTheMembersDoOnlyWithMostOfTheCoordinators) {
+  const Greetings all{{"b", stopped_at({2, 1})}, {"c", voter_for("b")}};
+  EXPECT_TRUE(has_inherited("b", all, {"a", "b"}, 2));
+  EXPECT_FALSE(has_inherited("b", all, {"a", "b", "c", "d"}, 3));
 }
 
 }  // namespace

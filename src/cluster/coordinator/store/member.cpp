@@ -232,12 +232,15 @@ void EtcdMember::check_addresses() {
   if (membership_.is_dropped()) return process_.reset();
   if (now - stuck_since_ < patience) return;
   voters_.clear();
+  std::optional<bool> has_moved;
   for (const EtcdMemberInfo& member : members_known_to(site_.own.etcd_peer, circle_.folder())) {
     if (member.learner) continue;
     voters_.push_back(member.name);
-    if (member.name == site_.own.name)
-      peers_.set(&Greeting::has_moved, member.peer_url != url_of(site_.own.etcd_peer));
+    if (member.name == site_.own.name) has_moved = member.peer_url != url_of(site_.own.etcd_peer);
   }
+  if (has_moved == false)
+    has_moved = has_dropped_a_stuck_one(site_.own.name, peers_.answering_and_own(), voters_);
+  if (has_moved) peers_.set(&Greeting::has_moved, has_moved);
   if (is_stranded()) process_.reset();
 }
 
@@ -261,7 +264,8 @@ void EtcdMember::elect_heir() {
     std::filesystem::remove(survivor_file(site_));
     peers_.name_heir(*heir);
     cease_to_be_stranded();
-  } else if (heir && has_inherited(site_.own.name, all, voters_) && has_room_to_go_on_alone()) {
+  } else if (heir && has_inherited(site_.own.name, all, voters_, site_.majority()) &&
+             has_room_to_go_on_alone()) {
     cease_to_be_stranded();
     go_on_alone();
   }

@@ -8,6 +8,16 @@ bool is_stuck(const Greeting& greeting) {
   return greeting.has_moved.has_value() || !greeting.disk.heir.empty();
 }
 
+// One that a sole survivor has dropped shares no spell with it, and its log is not to be compared.
+bool has_dropped_a_stuck_one(const std::string& name, const Greetings& all,
+                             const std::vector<std::string>& voters) {
+  const std::set<Index>& spells = all.at(name).disk.spells;
+  return std::ranges::any_of(all, [&](const auto& other) {
+    return is_stuck(other.second) && std::ranges::count(voters, other.first) == 0 &&
+           std::ranges::find_first_of(spells, other.second.disk.spells) != spells.end();
+  });
+}
+
 bool are_stranded(const Greetings& all, Index majority) {
   Index stuck = 0, in_place = 0;
   for (const auto& [name, each] : all) {
@@ -29,13 +39,15 @@ std::optional<std::string> choose_heir(const Greetings& all, Index majority) {
 }
 
 bool has_inherited(const std::string& name, const Greetings& all,
-                   const std::vector<std::string>& voters) {
+                   const std::vector<std::string>& voters, Index majority) {
   const auto leads_to_it = [&](std::string voter) {
     for (std::size_t step = 0; step < all.size() && voter != name && all.contains(voter); ++step)
       voter = all.at(voter).disk.heir;
     return voter == name;
   };
-  return 2 * std::ranges::count_if(voters, leads_to_it) > std::ssize(voters);
+  const Index votes = std::ranges::count_if(all, leads_to_it, &Greetings::value_type::first);
+  const Index margin = 2 * std::ranges::count_if(voters, leads_to_it) - std::ssize(voters);
+  return margin > 0 || (margin == 0 && votes >= majority);
 }
 
 }  // namespace millrace::coordinator

@@ -64,7 +64,7 @@ struct Greeting {
   bool sees_key_in_use = false;        // by a worker, or by most coordinators
   double backlog = 0;                  // seconds for which a heartbeat waits to be read
   // As in moves.hpp. Once it is stuck without a quorum: whether its etcd lists it at another
-  // address.
+  // address, or has dropped another that is stuck.
   std::optional<bool> has_moved;
   std::optional<LogEnd> log_end;  // once it has stopped its etcd for that
   std::optional<Index> circle;    // as in circles.hpp, while its etcd runs
