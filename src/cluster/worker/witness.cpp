@@ -108,11 +108,12 @@ void Witness::keep_writing(const std::stop_token& stop) {
 // A failure holds nothing up, for a full disk is cured only by the deletions that wait here.
 void Witness::write(const Testimony& testimony) const {
   std::string text = with_checksum("testimony", testimony, cluster_);
-  text.resize(round_up(std::ssize(text), kFileBytes), ' ');
   try {
     const bool is_new =
         !std::filesystem::exists(file_) || !std::filesystem::exists(trace_of(file_));
     File file(file_, O_WRONLY | O_CREAT);
+    // The ages of many coordinators take more, and none of a longer note may be left.
+    text.resize(round_up(std::max(std::ssize(text), file.size()), kFileBytes), ' ');
     file.write_at(0, bytes_of(text));
     file.sync();
     if (!is_new) return;

@@ -16,6 +16,17 @@ TEST(Witness, TheFirstOrdersOfANewClusterAreNotedThoughTheyHaveNoMark) {
   EXPECT_TRUE(eventually([] {}, [&] { return Witness(file, kKey).testimony().ages == ages; }));
 }
 
+TEST(Witness, AShortNoteReplacesOneOfSeveralSectors) {
+  const TemporaryFolder folder;
+  const Path file = folder.path() / "testimony.json";
+  Witness witness(file, kKey);
+  for (const Index term : {1, 2}) {
+    const DiskAges ages{{std::string(term == 1 ? 600 : 6, 'c'), 1}};
+    witness.note({.commit = term, .author = term}, ages);
+    EXPECT_TRUE(eventually([] {}, [&] { return Witness(file, kKey).testimony().ages == ages; }));
+  }
+}
+
 TEST(Witness, ReceiptsOutlastItAndALaterOneReplacesThoseThatItImplies) {
   const TemporaryFolder folder;
   const Path file = folder.path() / "testimony.json";
