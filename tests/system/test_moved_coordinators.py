@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from api import Api
 from cluster import background, holds_for, millrace, wait_until
 from nodes import Nodes
 
@@ -148,6 +149,19 @@ def test_one_that_has_gone_on_alone_stores_nothing_until_another_has_joined(star
         assert holds_for(15, lambda: all(status == 503 for status, _ in nodes.answers()))
         shutil.rmtree(obstacle)
         wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
+
+
+def test_three_of_five_that_have_moved_confirm_nothing_on_two_disks(start_cluster):
+    cluster = start_cluster(workers=1, coordinators=5)
+    with Nodes(cluster) as nodes:
+        move_all(nodes)
+        nodes.start(*nodes.coordinators[:3], *nodes.workers)
+        wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
+        cluster.command("user", "add", "ada")
+        leader = cluster.nodes(leader=True)[0]["name"]
+        nodes.kill(next(name for name in nodes.coordinators[:3] if name != leader))
+        api = Api(cluster, leader)
+        assert holds_for(5, lambda: api.post("/v1/nodes/worker-1/drain", {})[0] == 503)
 
 
 @pytest.mark.parametrize("moved", [3, 2])

@@ -31,7 +31,7 @@ std::string whom_to_start(const Site& site, const Peers& peers) {
 
 // One that has gone on alone is a quorum to etcd, but would store each change on a single disk.
 bool has_enough_members(const Site& site, EtcdClient& etcd) {
-  return std::ranges::count(etcd.members(), false, &EtcdMemberInfo::learner) >= site.majority();
+  return etcd.count_voters() >= site.majority();
 }
 
 }  // namespace

@@ -21,6 +21,7 @@ constexpr Seconds kLoneCommitPatience(40);
 Leadership::Leadership(const Site& site, EtcdClient& etcd, FileStore& files, const Peers& peers,
                        const Head& claimed, leader::Records records, SendBulletin send_bulletin)
     : site_(site),
+      etcd_(etcd),
       peers_(peers),
       records_(records),
       send_bulletin_(std::move(send_bulletin)),
@@ -116,6 +117,21 @@ Seconds Leadership::decide() {
   return Seconds(std::min(ticked_ + gap - monotonic_seconds(), kTickSeconds));
 }
 
+// While two of five have yet to join, etcd commits on two disks. The others' greetings then tell
+// when a majority have the change.
+void Leadership::await_most_disks() {
+  if (site_.majority() <= 2 || etcd_.count_voters() / 2 + 1 >= site_.majority()) return;
+  const auto has_it = [own = peers_.own(), next = term_.next_head()](const Greeting& other) {
+    return own.shares_a_quorum_with(other) && other.sequence + 1 >= next.sequence;
+  };
+  const double deadline = monotonic_seconds() + kCommitPatience.count() * term_.slowness();
+  while (peers_.count(has_it) + 1 < site_.majority()) {
+    term_.require_lasting();
+    if (monotonic_seconds() > deadline) fail<Unavailable>("{}", kNoQuorum);
+    std::this_thread::sleep_for(Seconds(0.02));
+  }
+}
+
 Seconds Leadership::commit() {
   std::unique_lock batch_lock(batch_mutex_);
   const std::optional<Batch> batch = std::exchange(batch_, std::nullopt);
@@ -128,6 +144,7 @@ Seconds Leadership::commit() {
   const double began = monotonic_seconds();
   if (batch) {
     store_.commit(*batch);
+    await_most_disks();
     pulsed_ = began;
     ++commits_;
     commit_seconds_ += monotonic_seconds() - began;

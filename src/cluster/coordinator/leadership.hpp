@@ -80,9 +80,11 @@ class Leadership {
   Seconds guarded(Seconds (Leadership::*task)());
   Seconds decide();
   Seconds commit();
+  void await_most_disks();
   void load();
 
   const Site& site_;
+  EtcdClient& etcd_;
   const Peers& peers_;
   leader::Records records_;
   SendBulletin send_bulletin_;

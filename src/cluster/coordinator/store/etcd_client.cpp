@@ -168,6 +168,10 @@ std::vector<EtcdMemberInfo> EtcdClient::members() {
   return found;
 }
 
+Index EtcdClient::count_voters() {
+  return std::ranges::count(members(), false, &EtcdMemberInfo::learner);
+}
+
 void EtcdClient::remove_member(const std::string& id) {
   call("cluster/member/remove", {{"ID", id}}, kMemberPatience);
 }

@@ -70,6 +70,7 @@ class EtcdClient {
 
   // As this member last heard.
   std::vector<EtcdMemberInfo> members();
+  Index count_voters();
   void remove_member(const std::string& id);
   void add_learner(const std::string& peer_url);
   // Refused until the learner has caught up.
