@@ -9,7 +9,7 @@
 | Without a quorum nothing is saved or shown, and stepping waits after 100,000 rows | No fix is possible for the first: the minority cannot know that the others have not gone on. The second bounds a worker's memory, and loses no step |
 | After all coordinators were down, commands wait for workers | No fix is possible: only they can tell a backup from the newest records. The refusal names them, and the way out |
 | A change of leader can lose the newest events of `logs` | [Fixed](../bugs/unseen-events-are-lost-with-the-leader.md) |
-| A call of the hook can be repeated, is not tried again, and is dropped beyond eight for a job | A program's effect and a commit cannot be made one, so a crash between them must repeat or drop it. One that failed may have had its effect. Beyond eight, the oldest go, so the job's latest state is always told. Not changed |
+| A call of the hook can be repeated, is not tried again, and is dropped beyond eight for a job | A program's effect and a commit cannot be made one, so a crash between them must repeat or drop it. One that failed may have had its effect. The rest is [mended](../bugs/hook-is-called-twice-or-not-at-all.md) |
 | A coordinator that lost its disk votes only once both others are up | No fix is possible. The one that is down may be the only other to have a change that this one acknowledged |
 | Two that start without the third wait for workers, and a new cluster needs all three | No fix is possible. One of the two may be an old copy, or both may be empty beside a third that holds the cluster |
 | In an upgrade a job may wait with workers idle | Not a hang: two builds in one job would give other bits, its `reason` says so, and it ends with the upgrade |

@@ -1,6 +1,12 @@
 """The administrator's hook for a job's end, failure or pause."""
 
-from cluster import living_processes, wait_until
+import os
+import signal
+
+import pytest
+
+from cluster import holds_for, living_processes, wait_until
+from test_coordinators import etcd_of
 
 NAME = "$(touch pwned); `id` 'x'"
 
@@ -36,6 +42,40 @@ def test_an_event_outlives_the_coordinator_that_was_announcing_it(start_cluster,
     install(cluster, f"touch {tmp_path}/$MILLRACE_JOB_STATE")
     cluster.up()
     wait_until((tmp_path / "finished").exists)
+
+
+def test_a_call_that_outlasts_its_leaders_term_is_not_repeated(start_cluster, case, tmp_path):
+    cluster, log = start_cluster(workers=1, coordinators=3), tmp_path / "events"
+    install(cluster, f"echo $MILLRACE_JOB >> {log}\n"
+                     f"until [ -e {tmp_path}/free ]; do sleep 0.1; done")
+    (leader,) = cluster.nodes(leader=True)
+    etcd = etcd_of(leader)
+    cluster.submit(case())
+    wait_until(log.exists)
+    os.kill(etcd, signal.SIGSTOP)
+    try:
+        wait_until(lambda: cluster.nodes(leader=True)[0]["name"] != leader["name"])
+    finally:
+        os.kill(etcd, signal.SIGCONT)
+    assert holds_for(1, lambda: log.read_text() == "1\n")
+    (tmp_path / "free").touch()
+    cluster.submit(case())
+    wait_until(lambda: "2" in log.read_text())
+    assert log.read_text() == "1\n2\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody knows how far the call got")
+def test_a_call_whose_coordinator_crashes_has_its_effect_once(start_cluster, case, tmp_path):
+    cluster, log = start_cluster(workers=1), tmp_path / "events"
+    install(cluster, f"echo $MILLRACE_JOB >> {log}; sleep 1000")
+    cluster.submit(case())
+    wait_until(log.read_text)
+    cluster.kill(cluster.nodes(role="coordinator")[0])
+    install(cluster, f"echo $MILLRACE_JOB >> {log}")
+    cluster.up()
+    cluster.submit(case())
+    wait_until(lambda: "2" in log.read_text())
+    assert log.read_text() == "1\n2\n"
 
 
 def test_a_job_that_is_deleted_while_the_hook_is_busy_is_still_announced(

@@ -12,21 +12,34 @@ constexpr double kHookPatienceSeconds = 30;
 
 }  // namespace
 
-Announcer::Announcer(const Site& site, const Election& election)
+Announcer::Announcer(const Site& site, const Election& election, Peers& peers)
     : hook_(site.cluster.path / "hook"),
       election_(election),
+      peers_(peers),
       thread_("calling the hook", [this] { return announce_next(); }) {}
 
 Announcer::~Announcer() { stopping_ = true; }
 
 Seconds Announcer::announce_next() {
+  peers_.set(&Greeting::announcing, "");
   const auto leadership = election_.leadership();
   if (!leadership) return kLookInterval;
   const auto next = leadership->view(std::mem_fn(&Leader::next_announcement));
   if (!next) return kLookInterval;
-  if (std::filesystem::exists(hook_)) run_hook(*next);
-  if (!stopping_)
-    leadership->submit({.action = "announced", .target = next->job, .body = next->number});
+  const std::string event = fmt::format("{} {}", next->job, next->number);
+  bool is_due = std::filesystem::exists(hook_);
+  for (const auto& [name, each] : peers_.answering_and_own()) {
+    if (each.announcing == event) return kLookInterval;
+    if (each.announced == event) is_due = false;
+  }
+  if (is_due) {
+    peers_.set(&Greeting::announcing, event);
+    leadership->confirm();
+    run_hook(*next);
+    if (stopping_) return kLookInterval;
+    peers_.set(&Greeting::announced, event);
+  }
+  leadership->submit({.action = "announced", .target = next->job, .body = next->number});
   return Seconds(0);
 }
 

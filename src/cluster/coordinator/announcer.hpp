@@ -5,11 +5,11 @@
 
 namespace millrace::coordinator {
 
-// An event stays in the leader's records until the hook has run, so a change of leader may repeat
-// one, and never loses one.
+// An event stays in the leader's records until the hook has run, so a change of leader loses none.
+// It repeats one only if the coordinator that made the call can no longer say so.
 class Announcer {
  public:
-  Announcer(const Site& site, const Election& election);
+  Announcer(const Site& site, const Election& election, Peers& peers);
   ~Announcer();
 
  private:
@@ -18,6 +18,7 @@ class Announcer {
 
   Path hook_;
   const Election& election_;
+  Peers& peers_;
   std::atomic<bool> stopping_ = false;
   Background thread_;
 };

@@ -82,7 +82,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   EtcdMember member(site, etcd, peers, files);
   Election election(site, etcd, peers, files, member);
   WorkerLinks links(std::move(node_listener), site, election, peers);
-  const Announcer announcer(site, election);
+  const Announcer announcer(site, election, peers);
   const ErrandRunner errands(site, election);
   // Thousands of handshakes, or one large manifest, leave hundreds of megabytes free.
   const Background trimmer("returning memory", [] { return return_free_pages(), Seconds(10); });

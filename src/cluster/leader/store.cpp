@@ -196,7 +196,7 @@ bool BatchWriter::write(const JobId& id, Batch& batch) {
   const JobRecord before = job->durable.value_or(JobRecord{});
   // A save, or the job's end, must never be durable before the rows that lead up to it.
   const bool whole = logged == job->log.end();
-  if (whole) note_event(job->next, before.progress);
+  if (whole) note_event(job->next, before.progress, cluster_.steady_date());
   const JobRecord& after = whole ? job->next : before;
 
   if (after.spec != before.spec) batch.files[key(kSpecPrefix, id)] = pack(*after.spec);
@@ -239,7 +239,7 @@ bool BatchWriter::write_released_followers(const JobId& id, Batch& batch) {
 }
 
 void BatchWriter::erase(Job& job, Batch& batch) {
-  keep_unannounced(cluster_.ledger, job);
+  keep_unannounced(cluster_.ledger, job, cluster_.steady_date());
   write(Singleton::ledger, batch);  // it holds those, and the request's id
   batch.records[key(kProgressPrefix, job.id)] = std::nullopt;
   batch.files[key(kSpecPrefix, job.id)] = std::nullopt;

@@ -34,7 +34,7 @@ MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, w
               has_damaged_head, has_sound_entries, lack_of_room, backlog, listening, process,
               reached, plea, free_disk_bytes, descriptor_limit, key_stage, key_cluster,
               key_leaves_out, has_wrong_key, write_failure, has_moved, log_end, linked_workers,
-              key_name, dropped_keys, circle, name, sees_key_in_use)
+              key_name, dropped_keys, circle, name, sees_key_in_use, announcing, announced)
 
 bool Greeting::is_much_faster_than(const Greeting& other) const {
   return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&

@@ -68,6 +68,9 @@ struct Greeting {
   std::optional<bool> has_moved;
   std::optional<LogEnd> log_end;  // once it has stopped its etcd for that
   std::optional<Index> circle;    // as in circles.hpp, while its etcd runs
+  // The events for which it is calling the hook, and has last done so.
+  std::string announcing;
+  std::string announced;
 
   bool has_slow_disk() const { return write_seconds >= 0.3; }
   bool is_much_faster_than(const Greeting& other) const;
