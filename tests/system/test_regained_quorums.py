@@ -90,6 +90,30 @@ def test_newer_folders_prevail_over_backups_that_no_worker_has_seen(
         assert cluster.watch(job) == rows
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.4.0 left no note of the restore")
+def test_a_newer_folder_prevails_over_backups_that_0_4_ran(start_cluster, tmp_path):
+    with Nodes(start_cluster(workers=1, coordinators=3)) as nodes:
+        newer, *backups = names = nodes.coordinators
+        back_up(nodes, names, tmp_path)
+        wait_until_all_pass(nodes, "vouched_age", 2)
+        nodes.kill(*names, *nodes.workers)
+        newest = max(record(nodes, name)["age"] for name in names)
+        nodes.data(newer).rename(tmp_path / "newer")
+        for name in names:
+            nodes.put_back(name, tmp_path / name)
+        nodes.start(*names)
+        wait_until(lambda: all(min(each["age"], each["witnessed"][newer]) > newest
+                               for each in (record(nodes, name) for name in backups)))
+        nodes.kill(*names)
+        nodes.put_back(newer, tmp_path / "newer")
+        for name in names:
+            drop_from_disk_record(nodes.data(name) / "disk.json", "witnessed_vouched",
+                                  "upgraded_age", "heir", "restores", "was_overruled", "key_in_use")
+        nodes.start(*names)
+        assert newer not in wait_until(
+            lambda: [name for name in names if (nodes.data(name) / "set-aside").exists()])
+
+
 def test_a_newer_folder_prevails_though_it_has_started_beside_an_empty_one(start_cluster, tmp_path):
     with Nodes(start_cluster(workers=1, coordinators=3)) as nodes:
         newer, restored, empty = nodes.coordinators

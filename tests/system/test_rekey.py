@@ -326,3 +326,14 @@ def test_a_worker_that_joins_with_the_new_key_holds_nothing_up(machines):
     machines.start("c")
     wait_until(lambda: min(map(machines.stage, COORDINATORS)) == 4)
     assert machines.stage("c") == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="node.key is all that shows a worker to be the cluster's")
+def test_a_worker_that_joined_with_a_leaked_key_does_not_get_the_next(machines):
+    folder = shutil.copytree(machines.cluster.folder, machines.root / "stranger")
+    with background("worker", "--name", "stranger", "--cluster", folder, "--data", folder / "data",
+                    "--threads", 1):
+        wait_until(lambda: machines.cluster.nodes(name="stranger"))
+        machines.cluster.command("cluster", "rekey", status=None)
+    assert machines.stage("stranger") == 0

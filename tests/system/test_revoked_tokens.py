@@ -54,3 +54,25 @@ def test_an_accepted_loss_revives_no_token(
                 assert status == (200 if name in working else 401), name
             nodes.kill(*nodes.coordinators)
             nodes.start(*nodes.coordinators)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost records knew of it")
+def test_a_token_that_0_4_revoked_is_not_revived(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster.command("user", "add", "ada", "--out", tmp_path / "ada")
+    with Nodes(cluster) as nodes:
+        (name,), note = nodes.coordinators, nodes.data("worker-1") / "testimony.json"
+        nodes.kill(name)
+        shutil.copytree(nodes.data(name), tmp_path / "backup")
+        nodes.start(name)
+        wait_until(lambda: json.loads(note.read_text())["testimony"]["mark"]["term"] > 1)
+        without_tokens = note.read_text()  # as every note of 0.4.0 is
+        cluster.command("user", "remove", "ada")
+        nodes.kill(name, *nodes.workers)
+        note.write_text(without_tokens)
+        nodes.put_back(name, tmp_path / "backup")
+        nodes.start(name, *nodes.workers)
+        nodes.wait_for_refusal("older than those seen")
+        cluster.command("cluster", "accept-loss", "--delete-saves")
+        token = (tmp_path / "ada" / "token").read_text().strip()
+        assert wait_until(lambda: {Api.leader(cluster, token).get("/v1/user")[0]} - {503}) == {401}

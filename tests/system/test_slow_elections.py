@@ -1,12 +1,14 @@
-"""Disks so slow that a vote takes longer than etcd usually allows an election."""
+"""Coordinators so slow that a vote or a commit takes longer than is usually allowed."""
 
 import os
 import shutil
+import signal
 
 import pytest
 
-from cluster import wait_until
+from cluster import holds_for, wait_until
 from nodes import Nodes
+from test_coordinators import etcd_of
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="nothing else slows etcd's own writes")
@@ -33,3 +35,21 @@ exec strace -D -f -qq --seccomp-bpf -o /dev/null -e signal=none -e trace=fdatasy
         before = terms()
         nodes.start(*nodes.coordinators, env={**os.environ, **slow})
         wait_until(lambda: terms() > before, timeout=180)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like one whose etcd hangs")
+def test_a_leader_that_starves_its_etcd_keeps_the_lead(start_cluster):
+    """On a tenth of a core, a busy leader leaves etcd no time. Here a signal does that."""
+    cluster = start_cluster(workers=1, coordinators=3)
+    etcd = etcd_of(cluster.nodes(leader=True)[0])
+
+    def terms():
+        return sum(log.read_text().count("leading in term")
+                   for log in (cluster.folder / "logs").glob("coordinator-*.log"))
+
+    before = terms()
+    os.kill(etcd, signal.SIGSTOP)
+    try:
+        assert holds_for(60, lambda: terms() == before)
+    finally:
+        os.kill(etcd, signal.SIGCONT)
