@@ -9,6 +9,7 @@ long, or if the footing has 45% of its height.
 
 **Fix.** A thin crest of any length is refused if it stands free, most cells around it lie in line with their neighbours, and its drop is a fifth
 of the map's range. Across the stream, a crest with hollow sides is also thin if its drop is over half of its ridge's height.
+That let the limit for other crests ease, which had refused an exponential ridge (`ARidgeWithHollowSidesIsNoFence`).
 The check now visits only the map's window, so its time no longer grows with the zeros around it.
 
 Of 27 kinds of map, with four seeds each, one map was newly refused: a row of noise, correlated over two cells and drawn out along z.

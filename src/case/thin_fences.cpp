@@ -74,7 +74,7 @@ class Crests {
   // The flow misses half of a crest's drop. One of less than a cell's height does not count.
   bool is_thin(Index along, Index across, double sharpness) const {
     // Along the stream, a blunter crest is the tip of a scalloped riblet.
-    constexpr double kSharpAlongStream = 4, kSharpAcrossStream = 1.5;
+    constexpr double kSharpAlongStream = 4, kSharpAcrossStream = 2;
     const auto at = [&](Index ahead) { return height(along, across + ahead); };
     const double fall = drop(along, across);
     const double beyond = std::max(std::abs(at(-1) - at(-2)), std::abs(at(1) - at(2)));

@@ -452,3 +452,17 @@ def test_a_field_in_a_plain_channel_keeps_its_origin(turbulent, start, tmp_path)
     cells = np.arange(16) + 0.5
     write_field(tmp_path / "start", arrays(turbulent) | {"x": cells / 4 - 2, "z": cells / 8 + 0.25})
     assert np.abs(start()["theta"] - np.roll(turbulent["theta"], (2, -8), (1, 2))).max() < 1e-6
+
+
+@pytest.mark.parametrize("walls", [
+    {"top_velocity": [0.5, 0.0]}, {"top_velocity": [0.0, 0.5]},
+    {"bottom_velocity": [0.2, 0.0], "top_velocity": [0.5, 0.0]}])
+@pytest.mark.parametrize("scale, status", [(1 / 15, 0), (1, 2)])
+def test_walls_that_begin_to_slide_take_a_field_only_in_the_right_units(
+        start, tmp_path, walls, scale, status):
+    faces = np.tanh(1.5 * np.linspace(-1, 1, 33)) / np.tanh(1.5)
+    u = np.tile(22.5 * (1 - ((faces[1:] + faces[:-1]) / 2)**2)[:, None, None], (1, 8, 8))
+    write_field(tmp_path / "start", {"u": u, "v": np.zeros((33, 8, 8)), "w": 0 * u})
+    said = start(status, flow={"re_bulk": 200}, walls=walls, initial={"scale": scale},
+                 grid={"size": [2.0, 2.0, 1.0], "cells": [8, 32, 8], "stretch": 1.5})
+    assert status == 0 or "its bulk velocity is 15" in said

@@ -5,6 +5,7 @@ import os
 import h5py
 import numpy as np
 import pytest
+import xarray as xr
 
 from cluster import millrace, read_rows
 from test_packs import extend, results, unpack
@@ -253,3 +254,10 @@ def test_a_steady_ekman_layer_over_coarse_cubes_is_in_balance(tmp_path, package)
     millrace("run", tmp_path / "a.toml", "--out", tmp_path / "out")
     summary = package.Results(tmp_path / "out").summary()
     assert summary["statistics"]["stress_balance_error"] < 0.02
+
+
+@pytest.mark.parametrize("cut, status", [(0, 0), ([0], 2)])
+def test_a_dimension_may_be_left_out_but_not_cropped_to_one_cell(case, tmp_path, cut, status):
+    whole = xr.Dataset({"force_x": (("y", "z", "x"), np.ones((20, 24, 32)))}, {"x": X, "z": Z})
+    whole.isel(z=cut).to_netcdf(tmp_path / "a.nc", engine="h5netcdf")
+    millrace("plan", case(grid=GRID, forces=[{"path": "a.nc"}]), status=status)

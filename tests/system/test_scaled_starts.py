@@ -178,3 +178,15 @@ def test_a_seed_moves_a_field_by_at_most_a_thousandth_of_the_bulk_velocity(tmp_p
     after = final_field(tmp_path / "child", grid=GRID, walls=walls, time=ONE_STEP,
                         initial={"kind": "file", "path": "parent/final.h5", "seed": 2})
     assert 1e-4 < max(np.abs(after[name] - before[name]).max() for name in "uvw") < 1e-3
+
+
+@pytest.mark.parametrize("initial, words", [
+    ({}, "phase is not met"), ({"field_time": 0.5}, "exchanged for that of time 0")])
+def test_a_pulsating_field_that_was_saved_again_is_taken_and_told_of(
+        start, tmp_path, initial, words):
+    tables = {"grid": GRID,
+              "flow": {"re_bulk": 500, "pulsation": {"amplitude": 0.1, "period": 2.0}}}
+    final_field(tmp_path / "parent", **tables, time={"steps": 10, "dt": 0.05})
+    xr.load_dataset(tmp_path / "parent/final.h5", engine="h5netcdf").to_netcdf(
+        tmp_path / "start", engine="h5netcdf")
+    assert words in start(**tables, initial=initial)["said"]

@@ -155,6 +155,20 @@ double mean_of_both(const Grid& grid, const MeanOfPlane& mean, Index n, int axis
   return (mean(n)[axis] + mean(settings.walls.open ? n : grid.ny() - 1 - n)[axis]) / 2;
 }
 
+// A frame misses both walls by its `offset`. Where they slide past each other, a field that meets
+// one of them, or whose own were at rest, is only from before they did.
+bool predates_sliding(const Grid& grid, const MeanOfPlane& mean, int axis, double offset,
+                      const Case& settings) {
+  if (settings.walls.open || sliding_velocity(settings)[axis] == 0) return false;
+  const auto meets = [&](bool upper, double velocity) {
+    const double wall = led_to_wall(
+        grid, 3, upper, [&](Index n) { return mean(upper ? grid.ny() - 1 - n : n)[axis]; });
+    return std::abs(wall - velocity / settings.initial.scale.value_or(1)) < std::abs(offset) / 2;
+  };
+  return meets(false, settings.walls.bottom_velocity[axis]) ||
+         meets(true, settings.walls.top_velocity[axis]) || (meets(false, 0) && meets(true, 0));
+}
+
 // A pulsation's Stokes layer may run either way. This much of it can hide below the first centre.
 double unresolved_swing(const Grid& grid, const Case& settings) {
   constexpr double kPeakOverBulk = 1.5;
@@ -209,7 +223,8 @@ void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, const Cas
   const ShownWalls along_x = shown_walls(grid, mean, settings);
   const auto refuse_if = [&](bool is_shown, int axis, double offset, double least = kLargestMiss) {
     if (is_shown && std::abs(offset) > along_x.tolerance * (least / kLargestMiss) &&
-        std::abs(offset) <= kFastestFrame * range_of(grid, mean))
+        std::abs(offset) <= kFastestFrame * range_of(grid, mean) &&
+        !predates_sliding(grid, mean, axis, offset, settings))
       fail(
           "the mean of {0} misses the walls' velocity by {1:.3g}, so it may be in a moving frame. "
           "Add the frame's velocity to {0}; if it is meant, set initial.scale = 1",

@@ -146,6 +146,8 @@ class MapFile {
          H5Aexists(dataset.id(), "DIMENSION_LABELS") > 0);
     // MATLAB keeps its own records under #refs#.
     if (is_ground || std::ranges::count(kMapsOfForces, name) > 0 || name.starts_with('#')) return;
+    // A lone number is no axis. xarray keeps one for each dimension that is left out.
+    if (other.shape.empty()) return;
     std::erase(other.shape, 1);
     static const std::regex of_axis(
         "[xyz](?:_?(?:[a-z]|faces?|cent(?:re|er)s?|cells?|nodes?|edges?|coords?|mid))?",

@@ -205,8 +205,12 @@ void require_true_rest(const Survey& survey, double mean_flow, const Case& setti
 void require_right_units(double bulk_velocity, const Case& settings, double factor) {
   const double expected = settings.flow.expected_bulk_velocity;
   const double scaled = bulk_velocity * settings.initial.scale.value_or(1);
-  if (expected == 0 || !bulk_tells_units(settings) || has_right_units(scaled / expected, settings))
-    return;
+  if (expected == 0 || !(settings.flow.bulk_velocity || bulk_tells_units(settings))) return;
+  // The field may be from before the walls began to slide, and so be off by as much as their speed.
+  const double by_walls = std::max(std::abs(settings.walls.bottom_velocity[0]),
+                                   std::abs(settings.walls.top_velocity[0]));
+  const double nearest = std::clamp(expected, scaled - by_walls, scaled + by_walls);
+  if (has_right_units(nearest / expected, settings)) return;
   const std::string remedy =
       std::abs(bulk_velocity) < 1e-3 * std::abs(expected)
           ? "A start needs the mean flow too, in the walls' frame"

@@ -10,6 +10,7 @@
 #include "base/json.hpp"
 #include "case/case_file.hpp"
 #include "case/drives.hpp"
+#include "case/reached_flow.hpp"
 #include "case/terms/traits.hpp"
 #include "files/export/writers.hpp"
 #include "files/import/coordinates.hpp"
@@ -50,6 +51,15 @@ void require_within_faces(const std::vector<double>& y, const std::vector<double
       fail("y[{}] is {}, which is not between its faces at {} and {}", j, y[j], faces[j],
            faces[j + 1]);
 }
+
+bool needs_time(const Case& parent, const Case& child) {
+  return phase_depends_on_time(parent, child) || factor_depends_on_time(parent, child);
+}
+
+struct OwnTime {
+  double time = 0;
+  std::string doubt;  // why it is not known, if it is not
+};
 
 class FieldFile : public StoredVelocity {
  public:
@@ -156,14 +166,24 @@ class FieldFile : public StoredVelocity {
     return parse_begun_case(*text, "its attribute \"case\"");
   }
 
-  Conversion conversion(const Grid& grid, const std::optional<Case>& parent,
-                        const Case& settings) const {
+  Conversion conversion(const Grid& grid, const std::optional<Case>& parent, const Case& settings,
+                        std::vector<std::string>& remarks) const {
     const double first_x = origin_of(coordinates("x", "v", 2), coordinates("x_face", "u", 2));
     const double first_z = origin_of(coordinates("z", "v", 1), coordinates("z_face", "w", 1));
     if (parent) {
-      const bool needs_time =
-          phase_depends_on_time(*parent, settings) || factor_depends_on_time(*parent, settings);
-      const double time = needs_time ? own_time(settings) : 0;
+      const auto [time, doubt] = needs_time(*parent, settings) ? own_time(settings) : OwnTime{};
+      if (!doubt.empty()) {
+        const Case before = without_pulsation(*parent), after = without_pulsation(settings);
+        if (!share_pulsation(*parent, settings) || needs_time(before, after))
+          fail(
+              "the walls or the drive of its case change in time, and {}. Set initial.field_time "
+              "to the field's time",
+              doubt);
+        remarks.push_back(fmt::format(
+            "The pulsation's phase is not met, since {}; set initial.field_time to meet it",
+            doubt));
+        return conversion_between(before, 0, first_x, after, first_z);
+      }
       if (has_wall_wave(*parent) && has_wall_wave(settings)) require_own_x(*parent, time, first_x);
       return conversion_between(*parent, time, first_x, settings, first_z,
                                 way_back(time, grid, *parent), has_added_scalar(*parent, settings));
@@ -195,27 +215,24 @@ class FieldFile : public StoredVelocity {
 
   // millrace writes it as an attribute. One field of a series has it as a variable. xarray gives a
   // series, and so each field that is cut from it, the attributes of the first.
-  double own_time(const Case& settings) const {
-    if (settings.initial.field_time) return *settings.initial.field_time;
+  OwnTime own_time(const Case& settings) const {
+    if (settings.initial.field_time) return {*settings.initial.field_time};
     const std::optional<double> attribute = file_.number("time");
     const auto variable = Hdf5Variable::find(file_, "time");
     std::string cause = "it does not give its time";
     if (variable && variable->axes().empty()) {
       const double time = variable->read_all().front();
       if (!attribute || std::abs(time - *attribute) <= kSingleRounding * std::abs(time))
-        return attribute.value_or(time);
+        return {attribute.value_or(time)};
       cause = fmt::format("its time is {} as an attribute but {} as a variable", *attribute, time);
     } else if (attribute) {
-      if (!is_saved_again()) return *attribute;
+      if (!is_saved_again()) return {*attribute};
       cause = fmt::format(
           "it has been saved again, so its attribute time = {} may be that of another field in a "
           "series",
           *attribute);
     }
-    fail(
-        "the walls or the drive of its case change in time, and {}. Set initial.field_time to the "
-        "field's time",
-        cause);
+    return {0, cause};
   }
 
   // A field that was saved again may have another's attributes, or have been put on other cells.
@@ -335,11 +352,14 @@ FoundField open_field_file(const Path& path, const Case& settings) {
   file->require_known_axes(settings);
   const std::optional<Case> parent = file->parent();
   const Grid grid = file->grid(settings.grid);
+  std::vector<std::string> remarks;
+  const Conversion conversion = file->conversion(grid, parent, settings, remarks);
   return {.grid = grid,
           .arrays = file,
           .scalars = file->find_scalars(settings),
-          .conversion = file->conversion(grid, parent, settings),
+          .conversion = conversion,
           .knows_its_case = parent.has_value(),
+          .changes = remarks,
           .states_centres = file->states_centres()};
 }
 

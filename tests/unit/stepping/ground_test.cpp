@@ -296,6 +296,11 @@ TEST(Ground, APostOfTwoCellsStopsTheFlowUpToItsCrest) {
       EXPECT_EQ(*ground_of(settings)->components.at(c).rates.from(j, 1, 1), kRateInSolid);
 }
 
+TEST(Ground, ARidgeWithHollowSidesIsNoFence) {
+  EXPECT_NO_THROW(
+      check_ground([](double, double i) { return 0.4 * std::exp(-std::abs(i - 12) / 2.4); }));
+}
+
 TEST(Ground, TheCornerOrTheTipOfAThickBodyIsNoPost) {
   EXPECT_NO_THROW(check_ground(
       [](double k, double i) { return std::abs(k - 5) + std::abs(i - 5) <= 3 ? 0.4 : 0; }));
