@@ -89,3 +89,21 @@ Ekman layers that ended once converged were biased by nearly one error, presumab
 spans, `u_mean` in wall units was covered 78% of the time, and with 1.6 it is 87%. That margin was chosen on the same seeds.
 
 Runs with `until_converged = 0.01` now average for 1.0 to 2.5 times as long, and the most under a fixed gradient.
+
+## A third survey
+
+The lowest figures were measured again, from synthetic starts in mixed precision. Of 30 counts over 24 runs whose true cover is 95%,
+about one should be 83% or less. These needed no change of the estimator:
+
+| Flow | Runs | Cover |
+| --- | --- | --- |
+| Rotation about z, 68 turnovers | 40 | `re_tau` 98%, stresses 96% or more, `w_mean` 90% |
+| Heated within, 66 turnovers | 40 | `re_tau` 95%, the scalar's variance 94% |
+| Ekman layers with `until_converged = 0.01`, against six runs of 9,000 time units | 24 | `re_tau` 100%, `u_mean` in wall units 99%. The bias is 0.3 errors at most |
+
+The wake's miss was real, and [is mended](bugs/errors-miss-the-drift-of-a-wake.md). Each of this page's two turbines had 24 seeds. With x and z kept, the cover of `w_mean`
+rose from 87 and 94% to 96 and 98%. That of `uw` is 90 and 95%. The floor's constant was chosen on those seeds.
+
+For a memory of a quarter of the span, r + 1.3 r² raised the cover of made-up batches from 92.4 to 93.8%. In the verdict's own test,
+r + 4/3 r² gave only 92.4%, so it was dropped. With it, 24 more Ekman layers covered `re_tau` 96% and `u_mean` in wall units 92% of the time.
+With eight batches, none of four such formulas passed 86.2%, though each made errors without a memory 1.6 times too wide.

@@ -9,7 +9,11 @@ unexplained, which is above the limit. Eight leave 1.8e-4, and two turbulent flo
 
 **Fix.** Each window sums eight harmonics of both periods, and fits with few or many of each are tried. Under 28 windows, which such a
 fit needs, a flow that is not shown to be laminar has not converged. One period needs 24. A strong travelling wave under a strong
-pulsation still escapes every fit.
+pulsation still escapes every fit. Such a flow is called laminar if its Reynolds number stays under 300 even at the forcing's peak.
+Above that the bug is open.
+
+**Tried and dropped.** Choosing the best beats one at a time, among 110, in up to 63 windows. With 12 of them, the wake at Re_b 50 left 5e-3
+of its `vv`, five times the limit. With 27, a flow at Re_b 2400 left only 2e-3, so a fit that is free enough explains nearly anything.
 
 **Test.** `test_a_wake_that_only_follows_its_forcing_is_laminar` and `test_a_wake_that_the_windows_cannot_fit_is_not_called_turbulent`.
 

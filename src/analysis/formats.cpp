@@ -15,6 +15,8 @@ namespace {
 
 constexpr Index kStatisticsFormat = 3;  // it does not change when a statistic is added
 constexpr Index kRecordsFormat = 3;
+constexpr Index kRules =
+    1;  // it rises in each release that gives the same sums other errors or verdicts
 
 Bytes with_format(Json record, Index format) {
   record["format"] = format;
@@ -40,6 +42,35 @@ void name_the_weights(Json& windows) {
 }
 
 }  // namespace
+
+void to_json(Json& json, const Convergence& value) {
+  const auto if_sampled = [&](double number) {
+    return value.total.samples > 0 ? Json(number) : Json();
+  };
+  json = {{"samples", value.total.samples},
+          {"first_time", value.total.first_time},
+          {"last_time", value.total.last_time},
+          {"transient_end", value.transient_end},
+          {"turnovers", value.turnovers},
+          {"re_tau", if_sampled(value.re_tau)},
+          {"re_tau_error", value.re_tau_error},
+          {"friction_error", value.friction_error},
+          {"bulk_error", value.bulk_error},
+          {"drift", value.drift},
+          {"stress_balance_error", value.stress_balance_error},
+          {"converged", value.converged},
+          {"time_needed", value.time_needed},
+          {"verdict", value.verdict},
+          {"rules", kRules}};
+}
+
+Json stored_verdict(Json stored) {
+  if (stored.contains("rules") && stored["rules"] == kRules) return stored;
+  return {
+      {"converged", false},
+      {"outdated", true},
+      {"verdict", "Not judged by this release's rules until the save is read, as by `export`."}};
+}
 
 Bytes ObservedSummary::encoded() const { return with_format(*this, kStatisticsFormat); }
 ObservedSummary ObservedSummary::decoded(ByteView bytes) {

@@ -69,6 +69,26 @@ def test_a_pulsation_is_taken_out_of_planes_and_averages_over_any_four_periods(t
     assert late["bulk_velocity"] == pytest.approx(1, abs=1e-4)
 
 
+def test_a_gust_is_not_taken_for_a_slight_pulsation(tmp_path):
+    """The windows' phases make one slow cycle, which resembles the gust."""
+    gust = [[10.0, 1.0], [15.0, 1.5], [30.0, 1.5], [35.0, 1.0]]
+    run = Run(tmp_path, grid=CHANNEL, initial=LAMINAR, time={"end_time": 52.6, "dt": 0.1},
+              flow=PULSED | {"bulk_velocity": gust,
+                             "pulsation": {"amplitude": 0.001, "period": 5.0}},
+              statistics={"start_time": 0.0, "every_steps": 1, "window": 5.33})
+    assert run.said["bulk_velocity"] == pytest.approx(1 + 10 / 52.6, rel=2e-3)
+    assert "the pulsation stays" in run.said["verdict"]
+
+
+@pytest.mark.parametrize("windows", [33, 40])
+def test_a_pulsating_map_has_errors_from_32_windows_on(tmp_path, windows):
+    run = Run(tmp_path, grid=CHANNEL, initial=LAMINAR, flow=PULSED,
+              time={"end_time": 79.0 + 13 * windows},
+              statistics={"start_time": 80.0, "every_steps": 1, "window": 13.0,
+                          "averages": [{"keep": ["x", "z"]}]})
+    assert run.read("averages_1.h5")["u_mean_error"].max() < 1e-3
+
+
 def test_a_pulsation_is_taken_out_of_the_turbines_means(tmp_path):
     run = Run(tmp_path, **FARM, initial=LAMINAR, time={"end_time": 110.0},
               flow=PULSED | {"pulsation": {"amplitude": 0.3, "period": 20.0}},
@@ -119,22 +139,30 @@ def test_turbulence_that_has_died_over_ground_has_not_converged(tmp_path, pulse)
 @pytest.mark.parametrize("pulse", [
     {}, {"pulsation": {"amplitude": 0.1, "period": 7.3}},
     {"pulsation": {"amplitude": 0.7, "period": 13.0}},
-    {"pulsation": {"amplitude": 2.0, "period": 17.3}}])
+    {"pulsation": {"amplitude": 2.0, "period": 17.3}},
+    {"pulsation": {"amplitude": 0.1, "period": 7.3}, "re_bulk": 280}])  # only a fit can tell
 def test_a_wake_that_only_follows_its_forcing_is_laminar(tmp_path, pulse):
+    start, end = (150.0, 330.0) if "re_bulk" in pulse else (30.0, 110.0)
     wave = {"amplitude": 0.3, "period": 5.0, "wavenumber": 0.0 if pulse else 2 * np.pi / 3}
     run = Run(tmp_path, **FARM | {"walls": OPEN | {"oscillation": wave}}, initial=LAMINAR,
-              flow={"re_bulk": 50} | pulse, time={"end_time": 110.0},
-              statistics={"start_time": 30.0, "every_steps": 3})
+              flow={"re_bulk": 50} | pulse, time={"end_time": end},
+              statistics={"start_time": start, "every_steps": 3})
     assert run.said["verdict"].startswith("Converged to a laminar flow.")
 
 
-@pytest.mark.parametrize("walls, window", [
-    ({}, 4.7), ({"oscillation": {"amplitude": 0.3, "period": 5.0}}, 4.1),
-    pytest.param({"oscillation": {"amplitude": 2.0, "period": 11.0, "wavenumber": 2 * np.pi / 3}},
-                 2.0, marks=pytest.mark.xfail(strict=True, reason="it has too many beats to fit"))])
-def test_a_wake_that_the_windows_cannot_fit_is_not_called_turbulent(tmp_path, walls, window):
+STRONG_WAVE = {"oscillation": {"amplitude": 2.0, "period": 11.0, "wavenumber": 2 * np.pi / 3}}
+
+
+@pytest.mark.parametrize("walls, window, re_bulk", [
+    ({}, 4.7, 50), ({"oscillation": {"amplitude": 0.3, "period": 5.0}}, 4.1, 50),
+    ({"oscillation": {"amplitude": 0.3, "period": 5.0}}, 4.1, 101),
+    (STRONG_WAVE, 2.0, 50),
+    pytest.param(STRONG_WAVE, 2.0, 101, marks=pytest.mark.xfail(
+        strict=True, reason="it has too many beats to fit, and is fast enough for eddies"))])
+def test_a_wake_that_the_windows_cannot_fit_is_not_called_turbulent(
+        tmp_path, walls, window, re_bulk):
     run = Run(tmp_path, **FARM | {"walls": OPEN | walls}, initial=LAMINAR,
-              flow={"re_bulk": 50, "pulsation": {"amplitude": 2, "period": 13.0}},
+              flow={"re_bulk": re_bulk, "pulsation": {"amplitude": 2, "period": 13.0}},
               time={"end_time": 110.0},
               statistics={"start_time": 30.0, "every_steps": 3, "window": window})
     assert any(words in run.said["verdict"]
@@ -167,6 +195,13 @@ def test_air_that_a_scalar_has_not_reached_has_none_of_it(tmp_path, phases):
             assert np.abs(file[f"scalars_c_{name}"][..., -1, :]).max() < 1e-9
         for name in "variance", "flux_x":
             assert np.abs(file[f"scalars_even_{name}"]).max() < 1e-9
+
+
+def test_until_converged_does_not_wait_for_errors_that_are_withheld(tmp_path):
+    heat = HEAT | {"prandtl": 0.71, "buoyancy": 0.5}
+    run = Run(tmp_path, grid=SMALL["grid"], walls=OPEN, flow={"viscosity": 0.004}, scalars=[heat],
+              time={"end_time": 2000.0, "until_converged": 0.01}, statistics={"averages": ALONG_X})
+    assert run.said["converged"] and run.summary["time"] < 2000
 
 
 def test_the_errors_of_an_average_of_rolls_are_withheld(tmp_path):
@@ -257,6 +292,16 @@ def test_means_that_wander_slowly_scatter_as_their_errors_say(
         assert 0.2 < values.std(ddof=1) / np.sqrt(np.mean(errors**2)) < 1.6, name
 
 
+def test_an_averages_errors_allow_for_its_memory_as_those_of_the_planes_do(tmp_path):
+    """The scalar is the same all along x, and drifts through the span."""
+    run = Run(tmp_path, grid=CHANNEL, initial=LAMINAR, flow={"re_bulk": 50},
+              scalars=[{"name": "c", "initial": 0.0, "bottom_value": 1.0, "prandtl": 100.0}],
+              time={"end_time": 255.0},
+              statistics={"start_time": 0.0, "window": 4.0, "every_steps": 1, "averages": ALONG_X})
+    assert run.read("averages_1.h5")["scalars_c_mean_error"][3, 0] == pytest.approx(
+        run.planes["errors/scalars/c/mean"][3], rel=0.01)
+
+
 def test_a_scalars_variance_is_as_unsure_as_the_square_of_its_mean(start_cluster, case, tmp_path):
     """Where that floor is reached, the error is the same share of the variance in many places."""
     cluster = start_cluster(workers=1)
@@ -278,8 +323,6 @@ def test_a_scalars_variance_is_as_unsure_as_the_square_of_its_mean(start_cluster
                for begin in range(1200, 2801 - length, 100))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="its floor is relative to a mean that is only noise")
 def test_a_source_without_a_mean_leaves_the_variance_a_small_error(case, tmp_path):
     with h5py.File(tmp_path / "source.h5", "w") as file:
         file["source"] = 0.01 * np.cos((np.arange(16) + 0.5) * np.pi / 8)[:, None]

@@ -8,6 +8,7 @@ import h5py
 import numpy as np
 import pytest
 
+from api import Api
 from archives import STORED, STUDIES, as_if_in_place, opened
 from cluster import Cluster, millrace, read_rows, read_summary
 
@@ -111,6 +112,17 @@ def test_a_stored_job_exports_what_it_did(stored, lost_worker):
     viscous = [sum(datasets(folder / "statistics.h5")[f"budgets/k/{term}"]
                    for term in ("dissipation", "viscous_diffusion")) for folder in (new, old)]
     np.testing.assert_allclose(*viscous, 0, 1e-12)
+
+
+def test_a_stored_job_is_judged_anew_wherever_its_verdict_is_shown(tmp_path):
+    stored = opened(STORED / "0.4.0.tar.xz", tmp_path)
+    ada = start_as_ada(stored)
+    shown = json.loads(ada.command("status", RUN, "--json").stdout)["statistics"]
+    exported = read_summary(ada.export(RUN, stored / "exported", "--no-fields"))["statistics"]
+    assert "re_tau" in shown and shown.items() <= exported.items()
+    api = Api.leader(Cluster(stored / "run" / "cluster"))
+    assert api.get(f"/v1/jobs/{RUN}")[1]["statistics"]["outdated"]
+    assert api.get(f"/v1/jobs/{RUN}/plots")[1]["statistics"] == shown
 
 
 def test_a_stored_job_is_packed_and_exported_by_parts(stored, start_cluster):

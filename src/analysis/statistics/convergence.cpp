@@ -14,7 +14,6 @@
 #include "analysis/statistics/repetition.hpp"
 #include "analysis/statistics/walls.hpp"
 #include "analysis/statistics/withheld.hpp"
-#include "base/json.hpp"
 #include "base/portable_math.hpp"
 #include "case/extremes.hpp"
 #include "case/relief.hpp"
@@ -66,10 +65,13 @@ constexpr double kSurelyLaminarReynolds = 300;
 
 constexpr const char* kTurbulence = "the turbulent energy";
 
+bool is_too_slow_for_eddies(double speed, const Case& settings) {
+  return std::abs(speed) < kSurelyLaminarReynolds * settings.flow.viscosity;
+}
+
 // Whether a laminar flow is the answer to the case, and not a run that went wrong.
 bool asks_for_laminar_flow(const Case& held) {
-  const bool slow =
-      std::abs(stirring_speed(strongest_flow(held))) < kSurelyLaminarReynolds * held.flow.viscosity;
+  const bool slow = is_too_slow_for_eddies(stirring_speed(strongest_flow(held)), held);
   return held.initial.kind == StartKind::laminar || (slow && convective_speed(held) == 0);
 }
 
@@ -101,9 +103,10 @@ class Judge {
     for (const Index place : places_) totals_.push_back(own_.totals(place, windows_.all[place]));
     sum_(values_of(std::span(totals_)));
 
-    average_from(0);
+    average_from(0, /*seeks_transient=*/true);
     const bool may_cut = !span.from && !settings_.statistics.start_time;
-    if (may_cut && found_.turnovers >= kFewestTurnoversToCut) leave_out_transient();
+    average_from(may_cut && found_.turnovers >= kFewestTurnoversToCut ? end_of_transient() : 0);
+    if (kept_.begin > 0) found_.transient_end = found_.total.first_time;
     found_.has_free_rolls = has_free_rolls();
     measure_errors();
     find_ramped_scalars();
@@ -161,13 +164,13 @@ class Judge {
                      : convection_until(settings_, found_.total.last_time);
   }
 
-  void average_from(Index first) {
+  void average_from(Index first, bool seeks_transient = false) {
     kept_ = {first, std::ssize(places_)};
     found_.windows = {places_[first], places_.back() + 1};
     found_.total = windows_.total(found_.windows);
     found_.held = held_within(settings_, found_.total.first_time, found_.total.last_time);
     sheared_ = is_sheared(settings_, found_.held);
-    pulse_ = PulseFit(settings_, {sampled_.begin() + first, sampled_.end()});
+    pulse_ = PulseFit(settings_, {sampled_.begin() + first, sampled_.end()}, seeks_transient);
     found_.estimator = {pulse_, 0};
     course_ =
         Course(found_.held, sheared_, weights_, levelled(totals_, sampled_, pulse_, settings_));
@@ -186,7 +189,7 @@ class Judge {
     return watched.scale.value_or(watched.series.mean(kept_));
   }
 
-  void leave_out_transient() {
+  Index end_of_transient() {
     std::vector<Watched> all = all_watched();
     all.push_back({kTurbulence, course_.turbulent_energy, turnover_speed_ * turnover_speed_});
     const Index half = kept_.size() / 2;
@@ -198,10 +201,9 @@ class Judge {
       clear_end = std::max(clear_end,
                            watched.series.end_of_transient(scale_of(watched), kGainOfACutPastHalf));
     }
-    if (end == 0) return;
+    if (end == 0) return 0;
     // A transient's tail hides in the noise, so as much again goes too, up to half of the run.
-    average_from(std::max(clear_end, std::min(2 * end, half)));
-    found_.transient_end = found_.total.first_time;
+    return std::max(clear_end, std::min(2 * end, half));
   }
 
   // From the span's first window to its last, for each unit of the wall's area and of time.
@@ -267,6 +269,10 @@ class Judge {
     if (!sheared_ || !has_obstacles(settings_) ||
         convection_in(settings_, sampled_.back().first_time, sampled_.back().last_time) > 0)
       return false;
+    // Whatever changes in such a flow is the work of its forcing, even if no fit can follow that.
+    if (windows_to_tell_repetition(settings_) > 0 &&
+        is_too_slow_for_eddies(usual_speed(settings_), settings_))
+      return true;
     if (found_.turnovers >= kFewestTurnovers &&
         repeats_with_cycle(settings_, pulse_.pieces(),
                            std::span(course_.vv.values).subspan(kept_.begin),
@@ -454,6 +460,7 @@ class Judge {
       fault = why_laminar();
     } else if (drive_changes_within(settings_, found_.total.first_time, found_.total.last_time)) {
       fault = "the drive changes within the average";
+      if (!pulse_.fault().empty()) fault += ", so the pulsation stays in the means";
       needed = std::max(needed, 2 * turnovers);
     } else if (!pulse_.fault().empty()) {
       fault = pulse_.fault();
@@ -558,26 +565,6 @@ Index most_values_to_judge(const Grid& grid) {
 Convergence judge(const Case& settings, const Windows& windows, const OwnSums& own,
                   const SumOverHeights& sum, const TimeSpan& span) {
   return Judge(settings, windows, own, sum).of(span);
-}
-
-void to_json(Json& json, const Convergence& value) {
-  const auto if_sampled = [&](double number) {
-    return value.total.samples > 0 ? Json(number) : Json();
-  };
-  json = {{"samples", value.total.samples},
-          {"first_time", value.total.first_time},
-          {"last_time", value.total.last_time},
-          {"transient_end", value.transient_end},
-          {"turnovers", value.turnovers},
-          {"re_tau", if_sampled(value.re_tau)},
-          {"re_tau_error", value.re_tau_error},
-          {"friction_error", value.friction_error},
-          {"bulk_error", value.bulk_error},
-          {"drift", value.drift},
-          {"stress_balance_error", value.stress_balance_error},
-          {"converged", value.converged},
-          {"time_needed", value.time_needed},
-          {"verdict", value.verdict}};
 }
 
 }  // namespace millrace::inline analysis

@@ -59,6 +59,9 @@ std::string text_of(const Shortfall& shortfall, bool is_estimate = true);
 
 // As users see it, under "statistics".
 void to_json(Json& json, const Convergence& value);
+// The same, from what a save has stored. If other rules gave that, it only says that it is
+// `outdated`.
+Json stored_verdict(Json stored);
 
 // Replaces each value by its sum over all who hold heights.
 using SumOverHeights = std::function<void(std::span<double>)>;

@@ -19,21 +19,25 @@ double for_memory(double measured, double batches) {
   return std::sqrt((1 + correlation) / (1 - correlation));
 }
 
+// The formula is within 0.3% from four degrees on, and 2% at three.
+double students_factor(double freedom) {
+  if (freedom < 3) return freedom < 2 ? 6.98 : 2.26;
+  return 1 + 1.25 / freedom + 1.9 / (freedom * freedom);
+}
+
 }  // namespace
 
 Estimator::Estimator(PulseFit pulse, Index batches, double widening)
     : pulse_(std::move(pulse)), gains_(pulse_.gains()), widening_(widening) {
-  constexpr double kLeastFreedom = 3;
+  constexpr Index kFewestBatches = 4;
   const Range all{0, std::ssize(gains_)};
   batches = std::min(batches, all.size());
   // A fit takes two degrees of freedom, and their part of the scatter.
   const auto of_pieces = static_cast<double>(all.size() - 1);
   const double left = of_pieces - (pulse_.is_fitted() ? 2 : 0);
   const double freedom = std::min(static_cast<double>(batches - 1), left);
-  if (freedom < kLeastFreedom) return;
-  // Within 0.3% of Student's exact factor from four degrees on, and 2% at three.
-  const double student = 1 + 1.25 / freedom + 1.9 / (freedom * freedom);
-  for_few_ = student * std::sqrt(of_pieces / left);
+  if (batches < kFewestBatches) return;
+  for_few_ = students_factor(freedom) * std::sqrt(of_pieces / left);
   for (Index batch = 0; batch < batches; ++batch)
     gains_without_.push_back(pulse_.gains(all.part(batch, batches)));
 }

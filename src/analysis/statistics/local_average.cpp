@@ -99,10 +99,10 @@ void LocalAverage::choose_pieces(const Windows& windows) {
   std::vector<Window> totals;
   for (std::size_t n = 1; n < starts.size(); ++n)
     totals.push_back(total_of(pieces_.emplace_back(Range{starts[n - 1], starts[n]})));
-  estimator_ = whole_.estimator
-                   .for_pieces(follows_pulsation() ? PulseFit(totals) : PulseFit(settings_, totals),
-                               total_.weight / whole_.total.weight)
-                   .steadied();
+  estimator_ = whole_.estimator.for_pieces(
+      follows_pulsation() ? PulseFit(totals) : PulseFit(settings_, totals),
+      total_.weight / whole_.total.weight);
+  steadied_ = estimator_.steadied();
 }
 
 template <class Fit>
@@ -181,7 +181,7 @@ void LocalAverage::complete(const double* place, Index j) {
     evaluate(place, estimator_.gains_without(batch), without_batch_[batch]);
   errors_.resize(values_.size());
   for (std::size_t n = 0; n < errors_.size(); ++n)
-    errors_[n] = estimator_.error_of([&](Index batch) { return without_batch_[batch][n]; });
+    errors_[n] = steadied_.error_of([&](Index batch) { return without_batch_[batch][n]; });
   for (std::size_t first = 0; first < errors_.size(); first += quantities_.size()) {
     const double* const means = &values_[first];
     double* const errors = &errors_[first];
@@ -210,7 +210,8 @@ void LocalAverage::give(Index number, LocalPart& part) const {
     LocalPart::Numbers& numbers = part.quantities[n % count];
     const Index place = n / count * part.places.size() + number;
     numbers.values[place] = named.why_no_values.empty() ? values_[n] : kUnknown;
-    numbers.errors[place] = named.why_no_errors.empty() ? errors_[n] : kUnknown;
+    const double own = estimator_.error_of([&](Index batch) { return without_batch_[batch][n]; });
+    numbers.errors[place] = named.why_no_errors.empty() ? std::max(errors_[n], own) : kUnknown;
   }
 }
 
@@ -271,7 +272,8 @@ Shortfall LocalAverage::shortfall() const {
   if (batches() == 0) return {"the span is too short for error bars"};
   if (!whole_.converged) return {"the statistics of the whole planes have not converged"};
   const double excess = relative_error() / kMostError;
-  if (excess <= 1) return {};
+  // Nothing holds free rolls in place, so their errors say nothing, and are withheld.
+  if (excess <= 1 || whole_.has_free_rolls) return {};
   return {fmt::format("the largest error of a mean velocity is {:.2g}% of the flow's speed, which "
                       "is above {:g}%",
                       100 * relative_error(), 100 * kMostError),

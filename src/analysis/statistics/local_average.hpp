@@ -72,7 +72,9 @@ class LocalAverage {
   Range slots_;
   Window total_;
   std::vector<Range> pieces_;  // of slots
-  Estimator estimator_;
+  // The slots are too few to show that a number has no memory, so `steadied_` gives each error a
+  // floor. It alone gives the largest error, which would else be one of chance.
+  Estimator estimator_, steadied_;
   ScalarLevels levels_{};  // their means over the span
 
   // Scratch for one place.

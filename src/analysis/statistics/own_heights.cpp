@@ -73,10 +73,12 @@ void OwnHeights::add_height(Index j, Index window, const Window& samples,
   }
   for (Index n = 0; n < std::ssize(settings_.scalars); ++n) {
     const ScalarSettings& scalar = settings_.scalars[n];
-    const double mean = sums_at<ScalarMomentSums<>>(scalars_, j, window, n).s.first / weight;
+    const auto& sums = sums_at<ScalarMomentSums<>>(scalars_, j, window, n).s;
+    const double mean = sums.first / weight;
     WindowTotals::Scalar& total = totals.scalars.at(n);
     total.sum += dy * mean;
     total.squares += dy * mean * mean;
+    total.variance += dy * sums.second / weight;
     for (const std::size_t side : {0, 1}) {
       const Wall& wall = walls_.at(side);
       if (wall.inside != j) continue;

@@ -15,6 +15,7 @@ using OwnSums = std::function<ConstView(Statistic)>;
 struct WindowTotals {
   struct Scalar {
     double sum, squares;  // of the mean profile about its origin
+    double variance;      // about that profile
     std::array<double, 2> wall_flux, wall_value;
   };
   double turbulent_energy, vv, mean_energy;

@@ -16,12 +16,18 @@ constexpr double kMostLeft = 0.005;
 
 }  // namespace
 
-PulseFit::PulseFit(const Case& settings, std::vector<Window> pieces) : pieces_(std::move(pieces)) {
+PulseFit::PulseFit(const Case& settings, std::vector<Window> pieces, bool seeks_transient)
+    : pieces_(std::move(pieces)) {
   const auto& pulsation = drives_of(settings).pulsation;
   if (!pulsation || pulsation->amplitude == 0 || pieces_.empty()) return;
   if (pieces_.back().last_time - pieces_.front().first_time < kFewestPeriods * pulsation->period) {
     fault_ = fmt::format("the pulsation stays in the means until they cover {} of its periods",
                          kFewestPeriods);
+    return;
+  }
+  if (!seeks_transient &&
+      drive_changes_within(settings, pieces_.front().first_time, pieces_.back().last_time)) {
+    fault_ = "the drive changes within the average, so the pulsation stays in the means";
     return;
   }
   for (const Window& piece : pieces_) {

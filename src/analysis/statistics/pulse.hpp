@@ -15,7 +15,9 @@ class PulseFit {
   PulseFit() = default;
   // One that changes nothing. The pieces follow each other, and each has samples.
   explicit PulseFit(std::vector<Window> pieces) : pieces_(std::move(pieces)) {}
-  PulseFit(const Case& settings, std::vector<Window> pieces);
+  // A fit could take a change of the drive for the pulsation, so such a span gets none. One that
+  // `seeks_transient` gives no mean, and does.
+  PulseFit(const Case& settings, std::vector<Window> pieces, bool seeks_transient = false);
 
   const std::vector<Window>& pieces() const { return pieces_; }
   bool is_fitted() const { return !factors_.empty(); }

@@ -12,6 +12,8 @@ namespace {
 
 // When the bulk veers, the flow at the walls and their stress follow it by about this part.
 constexpr double kVeerAtWall = 0.5;
+// Among turbines, at least this part of that hold on the bulk's direction is left.
+constexpr double kLeastHoldOnWakes = 0.5;
 // No place follows a scalar's mean over the volume by more than this.
 constexpr double kMostFollowing = 1.5;
 
@@ -38,18 +40,23 @@ double reached_in(double memories) {
 
 InPlane turned(InPlane direction) { return {-direction[1], direction[0]}; }
 
-// What the turbines and the maps take more along `direction`, for each share that the speed gains.
+// How much more the drags take for each share that the bulk gains along `direction`, and across it.
 // A map's force takes no more, and where drags of both kinds act, the slower growth is the safe
-// one.
-double growth_of_drags(const Case& settings, const Window& span, InPlane thrust,
-                       InPlane direction) {
+// one. Turbines do not resist a drift across, which even takes their wakes out of their way.
+InPlane growth_of_drags(const Case& settings, const Window& span, double friction, InPlane thrust,
+                        InPlane direction) {
   using terms::Forces;
   const auto mapped = [&](Forces::Kind kind) {
     return height_of(settings.grid) * Forces::mean(settings, kind, span.first_time, span.last_time);
   };
-  const double drags =
-      dot(thrust, direction) + dot({mapped(Forces::kAlongX), mapped(Forces::kAlongZ)}, direction);
-  return (mapped(Forces::kLinearDrag) > 0 ? 1 : 2) * std::max(drags, 0.0);
+  const double drags = std::max(
+      dot(thrust, direction) + dot({mapped(Forces::kAlongX), mapped(Forces::kAlongZ)}, direction),
+      0.0);
+  const bool is_linear = mapped(Forces::kLinearDrag) > 0;
+  const double of_turbines = is_linear || mapped(Forces::kQuadraticDrag) > 0 ? 0 : drags;
+  return {
+      2 * friction + (is_linear ? 1 : 2) * drags,
+      kVeerAtWall * friction * std::max(friction / (friction + of_turbines), kLeastHoldOnWakes)};
 }
 
 }  // namespace
@@ -88,9 +95,8 @@ void Wandering::measure_flow(const Case& settings, const Estimator& estimator, c
     direction_ = {most[0] / norm(most), most[1] / norm(most)};
 
   const double momentum = height * speed_;
-  const double along =
-      (2 * friction + growth_of_drags(settings, span, means.all.thrust, direction_)) / momentum;
-  const double across = kVeerAtWall * friction / momentum;
+  const InPlane growth = growth_of_drags(settings, span, friction, means.all.thrust, direction_);
+  const double along = growth[0] / momentum, across = growth[1] / momentum;
   const double coriolis = is_free ? 2 * settings.flow.rotation[kV] : 0;
   const double determinant = along * across + coriolis * coriolis;
   const auto error_from = [&](InPlane response) {
@@ -117,6 +123,7 @@ void Wandering::measure_scalar(const Case& settings, const Estimator& estimator,
   Scalar& found = scalars_.at(number);
   found.level = mean.sum / height;
   found.spread = std::sqrt(std::max(mean.squares / height - found.level * found.level, 0.0));
+  found.variance = mean.variance / height;
   std::array<double, 2> rates{};
   for (const std::size_t side : {0, 1}) {
     const double difference = mean.wall_value.at(side) - found.level;
@@ -158,7 +165,8 @@ double Wandering::shift_of_scalar(Index number, double mean) const {
 }
 
 // Its fluctuations go as its differences from the walls. Between two values, one gains what the
-// other loses.
+// other loses. They stir up no more variance than their square, and any more is a source's own
+// work.
 double Wandering::growth_of_variance(Index number) const {
   const Scalar& scalar = scalars_.at(number);
   double gain = 0, differences = 0;
@@ -166,7 +174,9 @@ double Wandering::growth_of_variance(Index number) const {
     gain += std::copysign(scalar.error, scalar.level - wall);
     differences += std::abs(scalar.level - wall);
   }
-  return differences > 0 ? 2 * std::abs(gain) / std::max(differences, scalar.spread) : 0;
+  const double range = std::max(differences, scalar.spread);
+  const double variance = std::max(range * range, scalar.variance);
+  return variance > 0 ? 2 * std::abs(gain) * range / variance : 0;
 }
 
 }  // namespace millrace::inline analysis

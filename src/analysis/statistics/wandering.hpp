@@ -32,6 +32,7 @@ class Wandering {
   struct Scalar {
     double level = 0, error = 0;  // of the mean over the volume
     double spread = 0;            // the rms of its profile about that
+    double variance = 0;          // about that profile
     std::vector<double> held;     // the values on the walls that hold one
   };
   struct Means {

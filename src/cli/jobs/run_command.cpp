@@ -294,7 +294,10 @@ class Run {
       std::clearerr(stdout);
   }
 
-  void tell_of_end(const Json& status) const {
+  // The verdict is the export's, since an earlier release may have made the save.
+  void tell_of_end(Json status) const {
+    const Json summary = Json::parse(read_file(options_.out / "summary.json"));
+    status["statistics"] = summary.value("statistics", status.at("statistics"));
     fmt::print("{} at step {}, time {:.6g}{}\n",
                status.at("state") == "finished" ? "Finished" : "Saved",
                status.at("saved_step").get<Index>(), status.at("saved_time").get<double>(),

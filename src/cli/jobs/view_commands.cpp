@@ -36,12 +36,25 @@ struct ViewOptions {
   }
 };
 
+// The leader alone cannot judge an earlier release's save. Its plots read that from the workers.
+void renew_verdict(const Client& client, Json& status) {
+  if (!status.contains(Json::json_pointer("/statistics/outdated"))) return;
+  try {
+    const Json plots = client.another(0).get(job_path(status.at("job")) + "/plots");
+    if (plots.at("statistics").is_object()) status["statistics"] = plots.at("statistics");
+  } catch (const std::exception&) {
+    client.check();  // The status says that it has not been judged.
+  }
+}
+
 Command status_command() {
   const auto options = std::make_shared<ViewOptions>();
   return client_command("status", "Show a job's state, progress and last save",
                         {job_option(options->job), options->json_option()}, [=](Client& client) {
                           const auto path = options->json ? job_path : brief_status_path;
-                          options->print(client.get(path(options->job)), status_table);
+                          Json status = client.get(path(options->job));
+                          renew_verdict(client, status);
+                          options->print(status, status_table);
                         });
 }
 

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <functional>
 
+#include "analysis/statistics/local_average.hpp"
 #include "analysis/statistics/scalar_quantities.hpp"
 #include "analysis/statistics/walls.hpp"
 #include "analysis/statistics/withheld.hpp"
@@ -154,13 +155,35 @@ class BuiltInStart : public ArraySource {
   const Case& settings_;
 };
 
+// The local averages are read only if other rules judged them.
+std::vector<Shortfall> shortfalls_in(const StoredDataset& save, const Case& settings,
+                                     const ObservedSummary& observed, const Convergence& planes) {
+  constexpr Index kMostValues = Index{16} << 20;
+  const auto stored = save.header.scalars.find("convergence");
+  if (!planes.converged || (stored != save.header.scalars.end() &&
+                            !stored_verdict(parse_cbor(stored->second)).contains("outdated")))
+    return observed.shortfalls;
+  std::vector<Shortfall> found(
+      local_averages_of(settings).size(),
+      {"the sums are an earlier release's, and so many that only `export` judges them"});
+  for (Index number = 0; number < std::ssize(found); ++number) {
+    LocalAverage average(settings, number, observed.windows, planes);
+    if (average.shape().places.size() * average.shape().width > kMostValues) continue;
+    average.read(*save.arrays, [](const LocalPart&) {});
+    found[number] = average.shortfall();
+  }
+  return found;
+}
+
 }  // namespace
 
 FlowFigures figures_of_save(const Case& settings, const StoredDataset& save) {
   const ObservedSummary observed = observed_in(save);
   Statistics statistics(settings, observed.windows, *save.arrays);
-  statistics.count_in(observed.shortfalls);
-  return figures_of(settings, &save, &statistics);
+  statistics.count_in(shortfalls_in(save, settings, observed, statistics.convergence()));
+  FlowFigures flow = figures_of(settings, &save, &statistics);
+  flow.statistics = statistics.convergence();
+  return flow;
 }
 
 FlowFigures figures_of_start(const Case& settings) {
@@ -181,7 +204,7 @@ Json plots_of(const Case& settings, const RowSource& rows, const FlowFigures& fl
   add_history(settings, history_of(rows), flow.average, figures);
   figures.insert(figures.end(), flow.others.begin(), flow.others.end());
   remove_unknown_curves(figures);
-  return {{"figures", std::move(figures)}, {"note", flow.note}};
+  return {{"figures", std::move(figures)}, {"note", flow.note}, {"statistics", flow.statistics}};
 }
 
 Json plots_of(JobResults& job, const StoredDataset* save, const Statistics* statistics) {

@@ -14,6 +14,7 @@ struct FlowFigures {
   Json others = Json::array();
   Json average;  // a guide for the curve of Re_tau; null without statistics
   std::string note;
+  Json statistics;  // as in a job's status; null if they were not judged
 };
 
 // Reads the statistics, and two slices.

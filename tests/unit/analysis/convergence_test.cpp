@@ -342,6 +342,35 @@ TEST(Convergence, ABulkVelocityWandersTwiceAsFarAgainstALinearDrag) {
   EXPECT_NEAR(error_with("force_x", 0) / usual, 1, 0.02);
 }
 
+// The bulk along z is as it was measured behind a turbine that took 70% of the drive.
+TEST(Convergence, ErrorsCoverTheSlowDriftOfAWakeAlongZ) {
+  constexpr double kStress = 0.0046, kThrust = 0.0114, kBulk = 0.7, kMemory = 900, kWindow = 50;
+  constexpr unsigned kSeeds = 1000;
+  const Case settings = channel();
+  const double kept = std::exp(-kWindow / kMemory), height = height_of(settings.grid);
+  std::mt19937 random(1);
+  std::normal_distribution<> normal(0, 0.0066);
+  double covered = 0;
+  for (unsigned seed = 0; seed < kSeeds; ++seed) {
+    std::vector<Window> windows;
+    std::vector<WindowTotals> totals;
+    double drift = normal(random), mean = 0;
+    for (int n = 0; n < 16; ++n) {
+      const double next = kept * drift + std::sqrt(1 - kept * kept) * normal(random);
+      windows.push_back(Window::of_sample(settings, n * kWindow, 1));
+      totals.push_back({.flow = {height * kBulk, height * (drift + next) / 2},
+                        .stress = {{{height * kStress, height * (drift - next) / kWindow}}},
+                        .thrust = {height * kThrust, 0}});
+      mean += (drift + next) / 32;
+      drift = next;
+    }
+    const Wandering found(settings, Estimator(PulseFit(windows), 16).steadied(), totals,
+                          windows.back(), 16 * kWindow);
+    covered += std::abs(mean) < 2 * found.shifts_of_velocity(0, {kBulk, 0})[1][1] ? 1 : 0;
+  }
+  EXPECT_GT(covered / kSeeds, 0.93);
+}
+
 // How often two errors cover a friction that remembers for that many turnovers.
 double cover_of(double memory, double rotation) {
   constexpr unsigned kSeeds = 1000;

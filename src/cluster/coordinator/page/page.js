@@ -10,7 +10,7 @@ const MOST_WORDS = 16; // of a search
 let user = null; // who is signed in, once the cluster has said
 let chosenJob = null;
 // Of the figures on show: their `job`, its `step` and `saved_step` in them, the `verdict` that it then
-// had, their `date`, when more are `due`, any `failure`, and whether one `is_asking`.
+// had, their `statistics` and `date`, when more are `due`, any `failure`, and whether one `is_asking`.
 let plotted = {};
 let origin = location.origin; // of the coordinator that is asked
 const failures = new Map(); // what each origin last said since all was well, the latest last
@@ -195,7 +195,7 @@ function showJob(job) {
     "Last restart": job.history.length > 1 && `${date(restart.date)}: ${restart.cause}`,
     Time: `${time(job.time)}, of which ${time(job.saved_time)} is saved`,
     "Ends at": job.end.steps ? `step ${count(job.end.steps)}` : time(job.end.end_time),
-    Averages: job.statistics?.verdict,
+    Averages: (job.statistics?.outdated && plotted.job === job.job && plotted.statistics || job.statistics)?.verdict,
     Layout: job.layout && `${job.layout.join(" × ")} pencils, ${job.pressure}, ${job.scheme}`,
     Precision: job.precision,
     Machines: someOf([...new Set(job.nodes)], job.workers),
@@ -252,6 +252,7 @@ async function showPlots(status) {
     const plots = await ask(`jobs/${encodeURIComponent(job)}/plots`, {}, PLOT_PATIENCE_MS);
     if (own !== plotted) return;
     drawPlots(byId("plots"), plots);
+    own.statistics = plots.statistics;
     Object.assign(own, { step, saved_step, date: began, due: Date.now() + PLOT_REFRESH_MS, failure: null });
   } catch (failure) {
     Object.assign(own, { due: Date.now() + PLOT_REFRESH_MS, failure: failure.error ?? "the coordinator does not answer" });

@@ -1,5 +1,6 @@
 #include "cluster/leader/requests/views.hpp"
 
+#include "analysis/statistics/convergence.hpp"
 #include "base/json.hpp"
 #include "case/drives.hpp"
 #include "case/scales.hpp"
@@ -194,7 +195,7 @@ void add_save(const Cluster& cluster, const Progress& progress, Json& view) {
   if (save == nullptr) return;
   if (const Bytes* const verdict =
           find(save->durable->manifest.header.scalars, std::string("convergence")))
-    view["statistics"] = parse_cbor(*verdict);
+    view["statistics"] = stored_verdict(parse_cbor(*verdict));
   Index bytes = 0;
   for (const ShardRecord& shard : save->durable->manifest.shards) bytes += shard.bytes;
   view["last_save"] = {{"step", progress.saved()},
