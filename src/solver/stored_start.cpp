@@ -38,10 +38,8 @@ std::vector<InPlane> shared_means(ArraySource& arrays, Index ny, Team& team) {
   return means;
 }
 
-}  // namespace
-
-void start_from_stored(Simulation& simulation, const Assignment& assignment, ArraySource& arrays,
-                       Team& team) {
+void give_stored(const Simulation::TakeField& take, const Assignment& assignment,
+                 ArraySource& arrays, Team& team) {
   const Manifest& start = *assignment.start;
   const Case& settings = assignment.settings;
   const FieldInfo& field = start.header.field;
@@ -66,8 +64,15 @@ void start_from_stored(Simulation& simulation, const Assignment& assignment, Arr
   const auto on_this_grid = regridded(from, converted, settings);
   WholeLines lines(*on_this_grid, start, settings.grid, team);
   Perturbed velocity(lines, converted.grid(), settings);
+  take(velocity, [&](std::string_view name) { return is_stored(conversion.stored_name(name)); });
+}
+
+}  // namespace
+
+void start_from_stored(Simulation& simulation, const Assignment& assignment, ArraySource& arrays,
+                       Team& team) {
   simulation.start_from(
-      velocity, [&](std::string_view name) { return is_stored(conversion.stored_name(name)); });
+      [&](const Simulation::TakeField& take) { give_stored(take, assignment, arrays, team); });
 }
 
 }  // namespace millrace::inline solver

@@ -7,6 +7,7 @@
 #include "case/ground_steps.hpp"
 #include "case/precision.hpp"
 #include "case/scales.hpp"
+#include "grid/view_sums.hpp"
 #include "stepping/columns.hpp"
 #include "stepping/mean_shifts.hpp"
 #include "stepping/profile_rates.hpp"
@@ -257,23 +258,38 @@ void Integrator<Real>::require_range(const ScalarSettings& scalar, const ConstVi
     fail<BlowUp>("the start field cannot be used, since solver.precision = {}", *obstacle);
 }
 
+// No sum outlasts the arithmetic that makes a start, so it is made twice.
 template <class Real>
-void Integrator<Real>::start_from(const Start& fill) {
+void Integrator<Real>::start(const std::function<void()>& make) {
+  make();
+  const std::uint64_t first = sum_of_fields();
+  make();
+  for (std::size_t n = 0; n < kinds.size(); ++n) stepper_.take_sums(now_.fluctuations[n]);
+  if (sum_of_fields() != first) {
+    if (block.team.layout.ranks() == 1) throw WrongBits("a start that was made twice");
+    // A fault reaches every rank through the planes' means, so none is accused.
+    fail("the start was made twice, and had other bits the second time");
+  }
   const auto change = guard_.change();
-  split_given(fill, {0, std::ssize(kinds)});
   finish_start();
 }
 
 template <class Real>
-void Integrator<Real>::start_built_in(const Start& fill_scalar) {
-  const auto change = guard_.change();
+std::uint64_t Integrator<Real>::sum_of_fields() const {
+  std::uint64_t sum = 0;
+  for (std::size_t n = 0; n < kinds.size(); ++n) sum += bit_sum(now_.fluctuations[n], block.box.y);
+  return now_.means.digest(sum);
+}
+
+template <class Real>
+void Integrator<Real>::split_built_in(const Start& fill_scalar) {
   split_built_in_velocity(settings, block, now_);
-  split_given(fill_scalar, {kComponents, std::ssize(kinds)});
-  finish_start();
+  split_given(fill_scalar, kComponents);
 }
 
 template <class Real>
-void Integrator<Real>::split_given(const Start& fill, Range fields) {
+void Integrator<Real>::split_given(const Start& fill, Index first_field) {
+  const Range fields{first_field, std::ssize(kinds)};
   Buffer values(fields.empty() ? 0 : block.box.size());
   const View whole = View::packed(values.data(), block.box);
   for (Index field = fields.begin; field < fields.end; ++field) {
@@ -288,7 +304,6 @@ void Integrator<Real>::split_given(const Start& fill, Range fields) {
 // divergence.
 template <class Real>
 void Integrator<Real>::finish_start() {
-  for (std::size_t n = 0; n < kinds.size(); ++n) stepper_.take_sums(now_.fluctuations[n]);
   // A projection would leave nothing of v's mean.
   std::ranges::fill(now_.means[kV].inside(), 0.0);
   for (double& u : now_.means[kU].inside()) u -= settings.flow.frame_velocity;

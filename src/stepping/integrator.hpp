@@ -17,11 +17,13 @@ class Integrator {
  public:
   Integrator(Case given, Team& team);
 
+  // `make` calls one of the next two, and must give the same bits each time.
+  void start(const std::function<void()>& make);
   // Gives the whole values of the advanced field with this number, in the walls' frame.
   using Start = std::function<void(Index field, const View& into)>;
-  void start_from(const Start& fill);
+  void split_given(const Start& fill, Index first_field = 0);
   // From the case's own velocity.
-  void start_built_in(const Start& fill_scalar);
+  void split_built_in(const Start& fill_scalar);
   void restore(ByteView scalars, ArraySource& arrays);
   void repeat(const ShownSizes& shown);
   void excuse_until(Step step) { excused_until_ = step; }
@@ -40,7 +42,7 @@ class Integrator {
   const std::vector<FieldKind> kinds = advanced_fields(settings);
 
  private:
-  void split_given(const Start& fill, Range fields);
+  std::uint64_t sum_of_fields() const;
   // Makes the fields, as they were given, ready for the first step.
   void finish_start();
   void make_step(std::optional<double> size);

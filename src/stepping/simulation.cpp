@@ -57,23 +57,31 @@ void Simulation::start() {
   state_->with([](auto& s) {
     if (s.settings.initial.is_stored())
       fail("this case starts from a stored field, and none was given");
-    s.start_built_in([&](Index field, const View& into) {
-      fill_scalar(s.settings, field - kComponents, into);
-      add_noise(s.settings, s.block, field, into);
+    s.start([&] {
+      s.split_built_in([&](Index field, const View& into) {
+        fill_scalar(s.settings, field - kComponents, into);
+        add_noise(s.settings, s.block, field, into);
+      });
     });
   });
 }
 
-void Simulation::start_from(ArraySource& source,
-                            const std::function<bool(std::string_view)>& holds) {
+void Simulation::start_from(ArraySource& field, const Holds& holds) {
+  start_from([&](const TakeField& take) { take(field, holds); });
+}
+
+void Simulation::start_from(const std::function<void(const TakeField&)>& give) {
   state_->with([&](auto& s) {
-    s.start_from([&](Index field, const View& into) {
-      if (field < kComponents || (holds && holds(s.kinds[field].name)))
-        source.read(s.kinds[field].name, into);
-      else
-        fill_scalar(s.settings, field - kComponents, into);
-      add_noise(s.settings, s.block, field, into);
-    });
+    const auto take = [&](ArraySource& source, const Holds& holds) {
+      s.split_given([&](Index field, const View& into) {
+        if (field < kComponents || (holds && holds(s.kinds[field].name)))
+          source.read(s.kinds[field].name, into);
+        else
+          fill_scalar(s.settings, field - kComponents, into);
+        add_noise(s.settings, s.block, field, into);
+      });
+    };
+    s.start([&] { give(take); });
   });
 }
 

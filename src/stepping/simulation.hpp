@@ -72,7 +72,12 @@ class Simulation {
   void start();  // from the case's built-in start
   // From "u", "v" and "w" on the case's grid, in the walls' frame. A scalar is read too if `holds`
   // says that its array is there, and otherwise starts as it would in a turbulent flow.
-  void start_from(ArraySource& field, const std::function<bool(std::string_view)>& holds = {});
+  using Holds = std::function<bool(std::string_view)>;
+  void start_from(ArraySource& field, const Holds& holds = {});
+  // A start is made twice, so that a flipped bit shows. Here `give` builds the field anew each
+  // time.
+  using TakeField = std::function<void(ArraySource&, const Holds&)>;
+  void start_from(const std::function<void(const TakeField&)>& give);
   // From a state saved on any layout.
   void restore(ByteView scalars, ArraySource& arrays);
 

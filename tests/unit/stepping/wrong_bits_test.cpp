@@ -2,7 +2,6 @@
 #include "base/wrong_bits.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -264,7 +263,7 @@ TEST_P(EachMethod, ABlowUpIsNotTakenForWrongBits) {
   });
 }
 
-TEST(Start, KnownIssueAFlipInAFieldThatIsBeingMadeIsFound) {
+TEST(Start, AFlipInAFieldThatIsBeingMadeIsFound) {
   struct Struck : Arrays {
     explicit Struck(const Arrays& sound) : Arrays(sound) {}
     void read(std::string_view name, const View& into) override {
@@ -274,8 +273,8 @@ TEST(Start, KnownIssueAFlipInAFieldThatIsBeingMadeIsFound) {
     bool is_spent = false;
   };
   Struck source(simulate(heated_channel(), {}).arrays);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THROW(simulate(heated_channel(), {.velocity = &source}), WrongBits), "throws nothing");
+  EXPECT_THROW(simulate(heated_channel(), {.velocity = &source}), WrongBits);
+  EXPECT_NO_THROW(simulate(heated_channel(), {.velocity = &source}));
 }
 
 TEST(Restore, AFlipInAFieldThatIsBeingReadIsFound) {
