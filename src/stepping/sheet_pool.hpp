@@ -49,8 +49,8 @@ class SheetPool {
 
 // The sheets of consecutive planes, which are added at the top and released from the bottom.
 //
-// Where many planes are joined, their sheets wait for each other, and can be a tenth of a solver's
-// memory. So a long queue *freezes* them: it sums their bits then, and again after their last use.
+// The queue *freezes* a sheet once it is written: it sums its bits then, and again after its last
+// use.
 // Only *live* slots count, which are those that will be read again. Where a call takes KnownBits,
 // they are those of just the slots that it freezes or lets go, and save it from reading them.
 template <class Real>
@@ -85,10 +85,11 @@ class SheetQueue {
   }
 
   // After this, a live slot may be written only by way of `add_growth`.
-  void freeze_if_long(KnownBits<Real> of_newest = {}) {
-    if (is_long()) freeze(of_newest);
+  void freeze(KnownBits<Real> of_newest = {}) {
+    for (frozen_end_ = std::max(frozen_end_, held_.begin); frozen_end_ < held_.end; ++frozen_end_)
+      balance_ +=
+          live_bits(frozen_end_, frozen_end_ + 1 == held_.end ? of_newest : KnownBits<Real>{});
   }
-  bool is_long() const { return held_.size() > kMostUnfrozen; }
   void set_live(Index j, int slot, bool live, KnownBits<Real> known = {}) {
     if (std::exchange(states_[j + 1].live[slot], live) == live || j >= frozen_end_) return;
     const BitSum<Real> bits = known.sum + bits_beside(known.places, j, slot);
@@ -117,9 +118,6 @@ class SheetQueue {
   }
 
  private:
-  // More than a sweep holds where planes are not joined, or only three at a time.
-  static constexpr Index kMostUnfrozen = 7;
-
   struct State {
     std::array<bool, kComponents> live{};
   };
@@ -135,11 +133,6 @@ class SheetQueue {
     for (int slot = 0; slot < kComponents; ++slot)
       if (states_[j + 1].live[slot]) known.sum += bits_beside(known.places, j, slot);
     return known.sum;
-  }
-  void freeze(KnownBits<Real> of_newest) {
-    for (frozen_end_ = std::max(frozen_end_, held_.begin); frozen_end_ < held_.end; ++frozen_end_)
-      balance_ +=
-          live_bits(frozen_end_, frozen_end_ + 1 == held_.end ? of_newest : KnownBits<Real>{});
   }
 
   SheetPool<Real>& pool_;

@@ -154,11 +154,9 @@ void TileSweep<Real>::advance(int stage, Index j, const MomentumSheets<Real>& sh
   const Patch patch = patch_of(stage + 1);
   SheetQueue<Real>& next = levels_[stage + 1].sheets;
   const bool reads_last = stage + 1 == kMostStages;  // both of its inputs
-  const Summed summed = !next.is_long() && !pressure_.is_long() ? Summed::nothing
-                        : reads_last                            ? Summed::inputs_too
-                                                                : Summed::results_and_pressure;
+  const Summed summed = reads_last ? Summed::inputs_too : Summed::results_and_pressure;
   const MomentumBits<Real> bits = advance_momentum(sheets, weights.momentum[j], patch, summed);
-  if (stage == 0 && stages() > 1) pressure_.freeze_if_long(bits.pressure);
+  if (stage == 0 && stages() > 1) pressure_.freeze(bits.pressure);
   if (stage > 0) pressure_.set_live(j, stage - 1, false, bits.pressure);
   if (reads_last) {
     levels_[stage].sheets.thaw(j, bits.now);
@@ -173,7 +171,7 @@ void TileSweep<Real>::advance(int stage, Index j, const MomentumSheets<Real>& sh
   if (carries_w)
     add_divergence_to_w(sheets.next.slots[kW], step * kMeanFlowShare * tables_.means[0][kW][j] / 2,
                         sheets.now, tables_.spacings[j], patch);
-  next.freeze_if_long(has_terms || carries_w ? KnownBits<Real>{} : bits.next);
+  next.freeze(has_terms || carries_w ? KnownBits<Real>{} : bits.next);
 }
 
 template <class Real>
@@ -454,7 +452,7 @@ void TileSweep<Real>::release_sheets() {
     for_each_queue(level, [&](SheetQueue<Real>& sheets) { sheets.release_below(needed); });
   }
   if (stages() > 0) pressure_.release_below(levels_[stages() - 1].used - 1);
-  for_each_queue([](SheetQueue<Real>& sheets) { sheets.freeze_if_long(); });
+  for_each_queue([](SheetQueue<Real>& sheets) { sheets.freeze(); });
 }
 
 template <class Real>

@@ -9,6 +9,18 @@
 namespace millrace {
 namespace {
 
+TEST(SheetQueue, AFlipInItsOnlySheetIsFound) {
+  SheetPool<float> pool(1);
+  SheetQueue<float> queue(pool, 1);
+  pool.set_pitch(32);
+  queue.restart_at(0, {{0, 6}, {0, 20}, 32});
+  const float& cell = queue.add().line(1, 2)[3];
+  queue.freeze();
+  const FlippedBit flipped(cell);
+  queue.release_below(1);
+  EXPECT_FALSE(queue.is_sound());
+}
+
 // A long queue, whose sheets have been written and frozen.
 class LongSheetQueue : public testing::Test {
  protected:
@@ -21,7 +33,7 @@ class LongSheetQueue : public testing::Test {
     queue_.restart_at(0, kPatch);
     for (Index j = 0; j < kPlanes; ++j) {
       queue_.add().line(1, 2)[3] = 1.0F + static_cast<float>(j);
-      queue_.freeze_if_long();
+      queue_.freeze();
     }
   }
 
