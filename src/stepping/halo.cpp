@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/dispatch.hpp"
+#include "base/wrong_bits.hpp"
 
 namespace millrace::inline stepping {
 namespace {
@@ -32,12 +33,26 @@ HaloFields<Real> halo_fields(const FieldsOf<Real>& fields, const BasicView<Real>
 }
 
 template <class Real>
+void Halo<Real>::Settled::extend(const GhostCoder<Real>& coder, const Message& message) {
+  const auto& streams = coder.streams;
+  const auto add = [&](const void* first, Index& done, Index end) {
+    sum += word_sum(ByteView(static_cast<const std::uint8_t*>(first) + done, end - done));
+    done = end;
+  };
+  const std::uint8_t* first = message.bytes().data();
+  constexpr Index kWord = sizeof(WordSum);
+  add(first, head, (streams.next_byte - first) / kWord * kWord);
+  add(streams.rows, rows, streams.bits / streams.kWordBits * streams.kRowBytes);
+}
+
+template <class Real>
 Halo<Real>::Stream::Stream(const Halo& halo, Tag given_tag, Side towards, bool ghosts)
     : tag(given_tag),
       boxes(halo.boxes_towards(towards.x, towards.z, ghosts)),
       side(ghosts ? towards : Side{-towards.x, -towards.z}),
       plan(boxes, side, halo.roundings_, kVectorValues<Real>),
-      messages(halo.block_.team.threads.size()) {
+      messages(halo.block_.team.threads.size()),
+      settled(messages.size()) {
   while (coders.size() < messages.size()) coders.emplace_back(plan);
 }
 
@@ -146,7 +161,11 @@ void Halo<Real>::add_rows(const HaloFields<Real>& fields, Index j, Range rows, i
   if (rows.end < own.z.end) return;
 
   const Spacing below = spacing_below(j);
-  for (Neighbour& neighbour : neighbours_) neighbour.out.coders[thread].encode(fields, j, below);
+  for (Neighbour& neighbour : neighbours_) {
+    Stream& out = neighbour.out;
+    out.coders[thread].encode(fields, j, below);
+    out.settled[thread].extend(out.coders[thread], out.messages[thread]);
+  }
   for (Index field = kComponents; field < count(); ++field)
     sums_[field]->take_rims(j, wrap_uncut(fields, field, j, own));
 }
@@ -155,6 +174,10 @@ template <class Real>
 void Halo<Real>::send_messages(Index chunk, int thread) {
   for (Neighbour& neighbour : neighbours_) {
     Message& message = neighbour.out.messages[thread];
+    Settled again;
+    again.extend(neighbour.out.coders[thread], message);
+    require_same_sum(again.sum, std::exchange(neighbour.out.settled[thread], {}).sum,
+                     "ghosts that were being coded");
     message.shrink(kHeaderBytes + neighbour.out.coders[thread].bytes());
     if (neighbour.held.empty())
       block_.team.mesh.send(neighbour.rank, neighbour.out.tag, std::move(message));
@@ -191,12 +214,16 @@ void Halo<Real>::receive(const HaloFields<Real>& fields, HaloPart part) {
         std::optional<Message> message = mesh.try_receive(neighbour.rank, neighbour.in.tag);
         if (!message) break;
         neighbour.planes_awaited -= planes_of(*message).size();
-        arrivals_.push_back({&neighbour.in, std::move(*message)});
+        const WordSum sum = word_sum(message->bytes());
+        arrivals_.push_back({&neighbour.in, std::move(*message), sum});
       }
     }
     send_held();
     block_.team.threads.for_each(std::ssize(arrivals_),
                                  [&](Index n, int thread) { unpack(fields, n, thread); });
+    for (const Arrival& arrival : arrivals_)
+      require_same_sum(word_sum(arrival.message.bytes()), arrival.sum,
+                       "ghosts that were being decoded");
     arrivals_.clear();
   }
 }
@@ -209,7 +236,7 @@ void Halo<Real>::unpack(const HaloFields<Real>& fields, Index arrival, int threa
   std::array<Stream*, 8> streams{};
   std::size_t together = 0;
   for (Index n = 0; n < std::ssize(arrivals_); ++n) {
-    const auto& [stream, message] = arrivals_[n];
+    const auto& [stream, message, sum] = arrivals_[n];
     if (planes_of(message) != y) continue;
     if (n < arrival) return;
     stream->coders[thread].begin(message.bytes().subspan(kHeaderBytes), y.size());

@@ -67,6 +67,14 @@ class Halo {
  private:
   using Boxes = std::vector<Box>;
 
+  // The parts of a message's code that will not be written again, and their sum.
+  struct Settled {
+    // Takes in what the coder has written since.
+    void extend(const GhostCoder<Real>& coder, const Message& message);
+
+    Index head = 0, rows = 0;  // in bytes
+    WordSum sum = 0;
+  };
   // The messages in one direction.
   struct Stream {
     Stream(const Halo& halo, Tag tag, Side towards, bool ghosts);
@@ -77,6 +85,7 @@ class Halo {
     GhostPlan plan;
     std::vector<GhostCoder<Real>> coders;  // for each thread
     std::vector<Message> messages;         // likewise, while they are written
+    std::vector<Settled> settled;          // of each
   };
   struct Neighbour {
     Neighbour(Halo& halo, Index x, Index z, Tag to, Tag from);
@@ -90,6 +99,7 @@ class Halo {
   struct Arrival {
     Stream* stream = nullptr;
     Message message;
+    WordSum sum = 0;
   };
 
   Index count() const { return std::ssize(kinds_); }

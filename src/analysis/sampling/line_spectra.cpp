@@ -1,5 +1,7 @@
 #include "analysis/sampling/line_spectra.hpp"
 
+#include <atomic>
+
 #include "base/checksum_of.hpp"
 #include "base/wrong_bits.hpp"
 
@@ -85,10 +87,12 @@ void LineSpectra::read(const Flow& flow) {
   const Index size = cells_of(own_place()).size(), bytes = coding_.bytes(size);
   for (const Index lines : line_counts_)
     messages_.push_back(team_.mesh.allocate(lines * signals_ * bytes));
+  std::ranges::fill(written_, 0);
   team_.threads.for_each(std::ssize(batches_), [&](Index task, int thread) {
     const LineBatch& batch = batches_[task];
     const std::span<double> piece = std::span(workspaces_[thread].lines).first(size);
     std::uint8_t* code = messages_[batch.member].bytes().data() + starts_[task] * signals_ * bytes;
+    std::uint64_t sum = 0;
     for (Index line = 0; line < batch.count; ++line)
       for (const LineSignal& signal : recipe_.signals) {
         const auto read_from = [&](const auto& field) {
@@ -96,11 +100,11 @@ void LineSpectra::read(const Flow& flow) {
                       piece);
         };
         std::visit(read_from, field_of(flow, signal.variable).fluctuation);
-        coding_.encode(piece, std::exchange(code, code + bytes));
+        coding_.encode(piece, code);
+        sum += checksum(ByteView(std::exchange(code, code + bytes), bytes));
       }
+    std::atomic_ref(written_[batch.member]).fetch_add(sum, std::memory_order_relaxed);
   });
-  for (Index member = 0; member < members(); ++member)
-    written_[member] = checksum(messages_[member].bytes());
 }
 
 std::uint64_t LineSpectra::sum_of_messages() const {
@@ -120,8 +124,12 @@ void LineSpectra::verify_lines() const {
 }
 
 void LineSpectra::send() {
+  const Index bytes = coding_.bytes(cells_of(own_place()).size());
   send_to_each(exchange_, [&](Index member) {
-    require_same_sum(checksum(messages_[member].bytes()), written_[member], kWaitingSample);
+    std::uint64_t sum = 0;
+    for (Index first = 0; first < messages_[member].size(); first += bytes)
+      sum += checksum(messages_[member].bytes().subspan(first, bytes));
+    require_same_sum(sum, written_[member], kWaitingSample);
     return std::move(messages_[member]);
   });
   messages_.clear();

@@ -100,7 +100,7 @@ class LineSpectra {
   std::vector<Index> own_;          // this member's batches
   std::uint64_t chosen_ = 0;        // a sum of the lines, as they were chosen
   std::vector<Message> messages_;
-  std::vector<std::uint64_t> written_;  // the checksum of each, as it was read
+  std::vector<std::uint64_t> written_;  // for each, the sum of its pieces' checksums
   std::vector<FftWorkspace> workspaces_;
   std::vector<double> energies_;  // of each own batch
 };
