@@ -133,4 +133,4 @@ Of 81 flips in double, 18 were caught, and of 52 in mixed precision, 8. The rest
 
 `small.toml` was run for 24 steps on 96 x 64 x 32 cells and two pencils. Two of 700 flips got through, and `--attribute` traced both. One fell in
 the pool of a stage's sheets, whose short queues have no sums. The other fell in a message's buffer that `LineSpectra::read` had first allocated.
-That sums its messages only once all are written, though the pool may have lent the buffer to another by then. Neither window was closed.
+That sums its messages only once all are written, though the pool may have lent the buffer to another by then. Both windows [were closed later](bugs/flips-in-starts-sheets-and-exports.md).

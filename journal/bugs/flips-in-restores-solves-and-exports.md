@@ -21,9 +21,10 @@ A transposing solve keeps one running sum. Each task adds the difference that it
 | Store each array's sum in the save | A new format, and nothing for older saves or for a box |
 | A sum for each pass of the solve | The transposes cut the array anew, so each would need its own rule |
 
-**Test.** `Restore.AFlipInAFieldThatIsBeingReadIsFound`, `TransposingSolve.AFlipBetweenItsPassesIsFound`, `ObserversChecks.AFlipInTheSumsFrom...` and `WrongBitsInAnExport.*`.
+**Test.** `Restore.AFlipInAFieldThatIsBeingReadIsFound`, `TransposingSolve.AFlipBetweenItsPassesIsFound` and `WrongBitsInAnExport.*`.
 
 **Cost.** About five more passes over what is read, and fourteen in a transposing solve, most of them in the cache. `--aligned` shifts each
 line twice, and a field in chunks is read back. An export reads and computes its statistics twice, but for the spectrograms.
 
 **Left.** A start while it is made or interpolated. In an export: local averages, the series by window, rows, and the buffers of the HDF5 and CSV writers.
+[Those were closed later](flips-in-starts-sheets-and-exports.md).

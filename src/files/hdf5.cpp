@@ -491,13 +491,15 @@ Dataset Writer::add(const std::string& name, const std::vector<Dataset>& axes,
   return dataset;
 }
 
-void Writer::commit(const BeforeReplacing& before) {
+PendingFile& Writer::close() {
   set(kContentsAttribute, checksum_of_contents());
   checked(H5Fflush(id(), H5F_SCOPE_GLOBAL));
   // Closing can still shorten the file and rewrite its header, which no reader must see.
   checked(H5Fclose(id()));
-  PendingFile::commit(before);
+  return *this;
 }
+
+void Writer::commit(const BeforeReplacing& before) { close().commit(before); }
 
 Appender::Appender(const Path& path, const std::shared_ptr<GrowingFile>& file)
     : Object(open_growing(path, file)) {}

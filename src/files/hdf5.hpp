@@ -118,7 +118,9 @@ class Writer : private PendingFile, public Object {
   // An external link, to `file` from this one's folder.
   void link(const std::string& name, const Path& file, const std::string& target) const;
 
-  // The file appears under its name only now.
+  // Makes the file whole, and leaves the commit to the caller.
+  PendingFile& close();
+  // In place of that. The file appears under its name only now.
   void commit(const BeforeReplacing& before = {});
 
  private:

@@ -39,9 +39,9 @@ void CsvFile::flush() {
   text_.clear();
 }
 
-void CsvFile::commit(const BeforeReplacing& before) {
+PendingFile& CsvFile::close() {
   flush();
-  pending_.commit(before);
+  return pending_;
 }
 
 }  // namespace millrace::inline files

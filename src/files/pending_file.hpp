@@ -20,6 +20,7 @@ class PendingFile {
   PendingFile& operator=(const PendingFile&) = delete;
   ~PendingFile();
 
+  const Path& path() const { return path_; }
   const Path& temporary() const { return temporary_; }
   // Durably.
   void commit(const BeforeReplacing& before = {});
@@ -37,7 +38,8 @@ class CsvFile {
   void cell(std::string_view text);
   void cell(double value);
   void end_row();
-  void commit(const BeforeReplacing& before = {});
+  // Writes the rest, and leaves the commit to the caller.
+  PendingFile& close();
 
  private:
   void flush();

@@ -87,13 +87,13 @@ void set_attributes(const hdf5::Writer& file, const Json& facts) {
 }  // namespace
 
 void write_averages(const JobResults& job, const StoredDataset& save, Statistics& statistics,
-                    const Path& folder, OverviewParts& overview) {
+                    TwoPasses& passes, OverviewParts& overview) {
   const Case& settings = job.settings();
   std::vector<Shortfall> shortfalls;
   for (Index number = 0; number < std::ssize(local_averages_of(settings)); ++number) {
     LocalAverage average(settings, number, observed_in(save).windows, statistics.convergence());
     const std::string name = fmt::format("averages_{}.h5", number + 1);
-    hdf5::Writer file(folder / name);
+    hdf5::Writer file(passes.folder() / name);
     describe(file, job);
     file.label_with({});
     AverageFigures figures(settings, average, number);
@@ -108,7 +108,7 @@ void write_averages(const JobResults& job, const StoredDataset& save, Statistics
     }
     Json facts = facts_of(average);
     set_attributes(file, facts);
-    file.commit(Additions(folder));
+    passes.commit(file.close());
     facts["file"] = name;
     overview.summary["averages"].push_back(facts);
     figures.add_to(overview.figures);

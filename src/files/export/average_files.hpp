@@ -4,6 +4,7 @@
 #include "analysis/statistics/statistics.hpp"
 #include "base/json.hpp"
 #include "files/export/export.hpp"
+#include "files/export/two_passes.hpp"
 #include "files/hdf5.hpp"
 
 namespace millrace::inline files {
@@ -21,6 +22,6 @@ inline void mark_withheld(const hdf5::Dataset& dataset, std::string_view why) {
 
 // It holds only a part of each in memory. Their verdicts come to count in that of `statistics`.
 void write_averages(const JobResults& job, const StoredDataset& save, Statistics& statistics,
-                    const Path& folder, OverviewParts& overview);
+                    TwoPasses& passes, OverviewParts& overview);
 
 }  // namespace millrace::inline files

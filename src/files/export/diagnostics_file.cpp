@@ -104,15 +104,17 @@ void DiagnosticsFile::cut_at(Index size) {
 }
 
 void write_diagnostics(JobResults& job, const Path& folder) {
-  const Path partial = folder / ".diagnostics.csv.part";
-  std::filesystem::remove(partial);
-  DiagnosticsFile file(partial, breaks_in(job.status()));
-  job.for_each_row([&](const Row& row) { file.add(row); });
-  file.trim();
-  file.sync();
-  const Additions additions(folder);
-  additions(folder / "diagnostics.csv", partial);
-  std::filesystem::rename(partial, folder / "diagnostics.csv");
+  TwoPasses::make(folder, [&](TwoPasses& passes) { write_diagnostics(job, passes); });
+}
+
+void write_diagnostics(JobResults& job, TwoPasses& passes) {
+  PendingFile pending(passes.folder() / "diagnostics.csv");
+  {
+    DiagnosticsFile file(pending.temporary(), breaks_in(job.status()));
+    job.for_each_row([&](const Row& row) { file.add(row); });
+    file.trim();
+  }
+  passes.commit(pending);
 }
 
 }  // namespace millrace::inline files

@@ -6,6 +6,7 @@
 #include "base/file.hpp"
 #include "cluster/protocol/attempt.hpp"
 #include "files/export/export.hpp"
+#include "files/export/two_passes.hpp"
 
 namespace millrace::inline files {
 
@@ -39,5 +40,7 @@ class DiagnosticsFile {
 
 // Replaces the file in `folder` by one with the job's saved rows.
 void write_diagnostics(JobResults& job, const Path& folder);
+// One pass of that.
+void write_diagnostics(JobResults& job, TwoPasses& passes);
 
 }  // namespace millrace::inline files

@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 
-#include "analysis/statistics/checked.hpp"
-#include "base/checksum_guard.hpp"
 #include "base/json.hpp"
 #include "case/units.hpp"
 #include "files/export/average_files.hpp"
@@ -75,15 +73,19 @@ Json summary_of(const JobResults& job, const StoredDataset* save, const Statisti
 }
 
 void write_overview(JobResults& job, const StoredDataset* save, const Statistics* statistics,
-                    const Path& folder, const OverviewParts& parts = {}) {
-  Json summary = summary_of(job, save, statistics), plots = plots_of(job, save, statistics);
+                    TwoPasses& passes, const OverviewParts& parts = {}) {
+  const Path& folder = passes.folder();
+  Json summary = summary_of(job, save, statistics);
   summary.update(parts.summary);
-  for (const Json& figure : parts.figures) plots["figures"].push_back(figure);
-  write_breaks_csv(breaks_in(job.status()), folder);
-  write_report(job.settings().name, std::vector<Json>(1, summary), plots, folder / "report.html");
+  if (!passes.is_trial()) {
+    Json plots = plots_of(job, save, statistics);
+    for (const Json& figure : parts.figures) plots["figures"].push_back(figure);
+    write_breaks_csv(breaks_in(job.status()), folder);
+    write_report(job.settings().name, std::vector<Json>(1, summary), plots, folder / "report.html");
+  }
   PendingFile file(folder / "summary.json");
   File(file.temporary(), O_WRONLY | O_CREAT).write_at(0, bytes_of(summary.dump(2) + "\n"));
-  file.commit(Additions(folder));
+  passes.commit(file);
 }
 
 }  // namespace
@@ -158,16 +160,18 @@ void export_results(JobResults& job, const FolderLock& lock, const ExportOptions
   const std::optional<DatasetId> id = job.save();
   if (!id && options.part)
     fail<BadInput>("the job has not saved yet, so it has no field to export by parts");
-  const auto begin_writing = [&] {
-    if (!is_followed_by_a_run(folder)) write_diagnostics(job, folder);
+  const auto begin_writing = [&](TwoPasses& passes) {
+    if (!is_followed_by_a_run(folder)) write_diagnostics(job, passes);
+    if (passes.is_trial()) return;
     const bool has_field = id && settings.output.final_field;
     if (!has_field || !options.fields)
       set_final_field_aside(folder, has_field ? std::optional(id->step) : std::nullopt);
   };
-  if (!id) {
-    begin_writing();
-    return write_overview(job, nullptr, nullptr, folder);
-  }
+  if (!id)
+    return TwoPasses::make(folder, [&](TwoPasses& passes) {
+      begin_writing(passes);
+      write_overview(job, nullptr, nullptr, passes);
+    });
 
   const StoredDataset save = job.open(*id);
   const auto write_fields = [&] {
@@ -178,25 +182,26 @@ void export_results(JobResults& job, const FolderLock& lock, const ExportOptions
   };
   if (!options.has_all_files()) return write_fields();
 
-  const Windows windows = observed_in(save).windows;
-  Statistics statistics = checked_statistics(settings, windows, *save.arrays,
-                                             {options.statistics_from, options.statistics_to});
-  require_samples(statistics, windows);
-  if (options.fields) require_readable_records(folder, settings);
-  statistics.add_bulky(*save.arrays);
-  const ChecksumGuard guard([&] { return sum_of_quantities(statistics); }, "the statistics");
-  begin_writing();
-  OverviewParts parts;
-  write_averages(job, save, statistics, folder, parts);
-  guard.verify();
-  write_statistics(job, statistics, folder);
-  write_turbines(job, id->step, statistics.convergence(), folder, parts);
-  write_fields();
-  write_series(folder);
-  if (options.fields) export_records(job, lock);
-  lock.require_held();
-  write_overview(job, &save, &statistics, folder, parts);
-  guard.verify();
+  TwoPasses::make(folder, [&](TwoPasses& passes) {
+    const Windows windows = observed_in(save).windows;
+    Statistics statistics(settings, windows, *save.arrays,
+                          {options.statistics_from, options.statistics_to});
+    require_samples(statistics, windows);
+    if (options.fields) require_readable_records(folder, settings);
+    statistics.add_bulky(*save.arrays);
+    begin_writing(passes);
+    OverviewParts parts;
+    write_averages(job, save, statistics, passes, parts);
+    write_statistics(job, statistics, passes);
+    write_turbines(job, id->step, statistics.convergence(), passes, parts);
+    if (!passes.is_trial()) {
+      write_fields();
+      write_series(folder);
+      if (options.fields) export_records(job, lock);
+    }
+    lock.require_held();
+    write_overview(job, &save, &statistics, passes, parts);
+  });
 }
 
 }  // namespace millrace::inline files

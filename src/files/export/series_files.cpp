@@ -2,7 +2,9 @@
 
 #include <numeric>
 
+#include "base/bit_sum.hpp"
 #include "base/json.hpp"
+#include "base/wrong_bits.hpp"
 #include "files/export/breaks.hpp"
 #include "files/other_writers.hpp"
 #include "files/slabs.hpp"
@@ -110,8 +112,12 @@ void copy_kept_records(const Series& series, const SeriesContents& contents,
     part[1] = slab.z;
     values.resize(slab.size());
     for (std::size_t place = 0; place < datasets.size(); ++place) {
-      dataset_in(*series.earlier, contents.variables[place]).read(part, values.data());
+      const hdf5::Dataset earlier = dataset_in(*series.earlier, contents.variables[place]);
+      earlier.read(part, values.data());
       datasets[place].write(part, values.data());
+      const BitSum<double> written = bit_sum(values);
+      earlier.read(part, values.data());
+      require_same_sum(written, bit_sum(values), "records that were being copied");
     }
   }
 }

@@ -16,7 +16,7 @@ struct Table {
   const Statistics& statistics;
   const Case& settings;
   bool wall_units;
-  Additions additions;
+  TwoPasses& passes;
 
   std::string group() const { return wall_units ? "wall_units/" : ""; }
   Quantity scaled(const Quantity& quantity) const {
@@ -148,7 +148,7 @@ void write_csv(const Table& table, const std::vector<Abscissa>& abscissae, std::
   std::vector<Quantity> columns;
   for (const Quantity& quantity : table.statistics.quantities())
     if (quantity.abscissae == abscissae) columns.push_back(table.scaled(quantity));
-  if (columns.empty()) return table.additions.set_aside(path);
+  if (columns.empty()) return table.passes.set_aside(path);
   std::vector<Coordinate> coordinates;
   CsvFile file(path);
   for (const Abscissa abscissa : abscissae) {
@@ -175,7 +175,7 @@ void write_csv(const Table& table, const std::vector<Abscissa>& abscissae, std::
     }
     file.end_row();
   }
-  file.commit(table.additions);
+  table.passes.commit(file.close());
 }
 
 void add_attributes(const hdf5::Writer& file, const Statistics& statistics) {
@@ -201,13 +201,14 @@ void add_attributes(const hdf5::Writer& file, const Statistics& statistics) {
 
 }  // namespace
 
-void write_statistics(const JobResults& job, const Statistics& statistics, const Path& folder) {
+void write_statistics(const JobResults& job, const Statistics& statistics, TwoPasses& passes) {
+  const Path& folder = passes.folder();
   hdf5::Writer file(folder / "statistics.h5");
   describe(file, job);
   file.label_with({});  // a statistic is labelled by its whole path and its dimension
   add_attributes(file, statistics);
 
-  const Table table{statistics, job.settings(), false, Additions(folder)};
+  const Table table{statistics, job.settings(), false, passes};
   add_table(file, table);
   if (statistics.total().samples > 0) add_windows(file, table);
   write_csv(table, {Abscissa::y}, "", folder / "statistics.csv");
@@ -218,14 +219,14 @@ void write_statistics(const JobResults& job, const Statistics& statistics, const
   const Path whole = folder / "statistics_wall_units.csv",
              folded = folder / "statistics_folded.csv";
   if (statistics.has_wall_units()) {
-    const Table wall_table{statistics, job.settings(), true, Additions(folder)};
+    const Table wall_table{statistics, job.settings(), true, passes};
     add_table(file, wall_table);
     write_csv(wall_table, {Abscissa::y}, "", whole);
     write_csv(wall_table, {Abscissa::lower_y}, "folded/", folded);
   } else {
-    for (const Path& stale : {whole, folded}) table.additions.set_aside(stale);
+    for (const Path& stale : {whole, folded}) table.passes.set_aside(stale);
   }
-  file.commit(table.additions);
+  table.passes.commit(file.close());
 }
 
 }  // namespace millrace::inline files

@@ -140,12 +140,12 @@ std::vector<double> add_rows(JobResults& job, RowPieces& pieces,
 
 }  // namespace
 
-void write_turbines(JobResults& job, Step steps, const Convergence& whole, const Path& folder,
+void write_turbines(JobResults& job, Step steps, const Convergence& whole, TwoPasses& passes,
                     OverviewParts& overview) {
   const Case& settings = job.settings();
   const Index count = std::ssize(Turbines::of(settings));
   if (count == 0 || steps == Step(0)) return;
-  hdf5::Writer file(folder / "turbines.h5");
+  hdf5::Writer file(passes.folder() / "turbines.h5");
   describe(file, job);
   {
     const std::vector<double> numbers = evenly_spaced(1, 1, {0, count});
@@ -191,7 +191,7 @@ void write_turbines(JobResults& job, Step steps, const Convergence& whole, const
   }
   file.set("first_time", whole.total.first_time);
   file.set("last_time", whole.total.last_time);
-  file.commit(Additions(folder));
+  passes.commit(file.close());
 }
 
 }  // namespace millrace::inline files

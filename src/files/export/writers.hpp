@@ -9,6 +9,7 @@
 #include "files/export/additions.hpp"
 #include "files/export/export.hpp"
 #include "files/export/resumable_file.hpp"
+#include "files/export/two_passes.hpp"
 #include "files/hdf5.hpp"
 
 namespace millrace::inline files {
@@ -43,7 +44,7 @@ Path first_vacant_path(const std::function<Path(Index)>& path_of);
 void set_final_field_aside(const Path& folder, std::optional<Step> step);
 // Moves into `earlier` the snapshots of a flow that the job has given up, as after a restore.
 void set_lost_snapshots_aside(JobResults& job, const Path& folder);
-void write_statistics(const JobResults& job, const Statistics& statistics, const Path& folder);
+void write_statistics(const JobResults& job, const Statistics& statistics, TwoPasses& passes);
 // Throws BadInput as export_records would.
 void require_readable_records(const Path& folder, const Case& settings);
 // Where those across one axis go, and which a folder has.

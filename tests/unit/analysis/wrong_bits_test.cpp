@@ -3,7 +3,6 @@
 #include "case/drives.hpp"
 
 #include "analysis/observed_run.hpp"
-#include "analysis/statistics/checked.hpp"
 #include "case/averages.hpp"
 #include "flipped_bit.hpp"
 
@@ -47,23 +46,6 @@ class ObserversChecks : public testing::Test {
 
   Case settings_ = with_everything(false);
 };
-
-TEST_F(ObserversChecks, AFlipInTheSumsFromWhichAnExportComputesIsFound) {
-  struct StruckOnce : Pieces {
-    explicit StruckOnce(const Pieces& sound) : Pieces(sound) {}
-    void read(std::string_view name, const View& into) override {
-      Pieces::read(name, into);
-      if (!std::exchange(is_spent, true))
-        *std::max_element(into.first, into.first + into.box.size()) *= 2;
-    }
-    bool is_spent = false;
-  };
-  const MemorySave save = run_observed(settings_, {.last_step = 3}).at(3);
-  const Windows windows = ObservedSummary::decoded(save.observers).windows;
-  StruckOnce arrays(*save.arrays);
-  EXPECT_THROW(checked_statistics(settings_, windows, arrays, {}), WrongBits);
-  EXPECT_NO_THROW(checked_statistics(settings_, windows, arrays, {}));
-}
 
 TEST_F(ObserversChecks, AFlipInAnyArrayOfTheirsIsFound) {
   run([](Observers& observers, const auto&) {

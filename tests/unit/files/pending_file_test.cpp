@@ -13,9 +13,9 @@ TEST(PendingFile, TwoWritersOfOneFileEachLeaveItWhole) {
   first.end_row();
   second.cell("short");
   second.end_row();
-  first.commit();
+  first.close().commit();
   EXPECT_EQ(read_file(path), "a longer row\n");
-  second.commit();
+  second.close().commit();
   EXPECT_EQ(read_file(path), "short\n");
 }
 

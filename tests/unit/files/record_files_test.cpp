@@ -1,5 +1,7 @@
+#include <dlfcn.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <hdf5.h>
 
 #include "analysis/observers.hpp"
 #include "analysis/records/records.hpp"
@@ -7,6 +9,21 @@
 #include "base/wrong_bits.hpp"
 #include "files/export/additions.hpp"
 #include "files/export/writers.hpp"
+
+namespace {
+bool strikes_next_record = false;
+}  // namespace
+
+// Stands in for the library's.
+extern "C" herr_t H5Dwrite(hid_t dset_id, hid_t mem_type_id, hid_t mem_space_id,
+                           hid_t file_space_id, hid_t dxpl_id, const void* buf) {
+  if (strikes_next_record && H5Sget_simple_extent_ndims(file_space_id) == 3) {
+    strikes_next_record = false;
+    *static_cast<char*>(const_cast<void*>(buf)) ^= 1;
+  }
+  return reinterpret_cast<decltype(&H5Dwrite)>(::dlsym(RTLD_NEXT, "H5Dwrite"))(
+      dset_id, mem_type_id, mem_space_id, file_space_id, dxpl_id, buf);
+}
 
 namespace millrace::inline files {
 namespace {
@@ -139,6 +156,17 @@ TEST(WrongBitsInAnExport, NeverReachAPlane) {
   const TemporaryFolder folder;
   EXPECT_THROW(export_records(job, FolderLock(folder.path(), {})), WrongBits);
   EXPECT_TRUE(plane_files(folder.path(), "x").empty());
+}
+
+TEST(WrongBitsInAnExport, NeverReachRecordsThatAreCopiedFromTheEarlierFile) {
+  JobWithPlanes earlier({{1}}, {1}), later({{1}, {1}}, {1});
+  const TemporaryFolder folder;
+  const FolderLock lock(folder.path(), {});
+  export_records(earlier, lock);
+  strikes_next_record = true;
+  EXPECT_THROW(export_records(later, lock), WrongBits);
+  export_records(later, lock);
+  EXPECT_EQ(hdf5::Reader(plane_files(folder.path(), "x").at(0)).find("u")->read_all().front(), 1);
 }
 
 TEST(WrongBitsInAnExport, NeverReachAFieldAndTheNextTryIsRight) {
