@@ -52,7 +52,7 @@ void send_lines(bool is_struck) {
                                       : std::vector<std::span<std::uint8_t>>());
         Flow flow;
         flow.u.fluctuation =
-            ConstView(wire.values(), {{0, 2}, {0, 1}, {0, grid.nx}}, Tripwire::kPage / 8, grid.nx);
+            ConstView{wire.values(), {{0, 2}, {0, 1}, {0, grid.nx}}, Tripwire::kPage / 8, grid.nx};
         spectra.read(flow);
         spectra.send();
       });
