@@ -131,6 +131,7 @@ Sampler::Sampler(const Case& settings, Team& team)
 void Sampler::restore(Windows windows, ArraySource& arrays) {
   guard_.change([&] {
     windows_ = std::move(windows);
+    windows_.has_levels |= windows_.count() == 0;  // no sum lacks them yet
     windows_.reserve();
   });
   for (WindowSums& sums : kept_) sums.restore(arrays, windows_);

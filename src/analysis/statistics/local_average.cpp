@@ -19,8 +19,8 @@ constexpr double kMostError = 0.01;  // of a mean velocity, over the flow's spee
 constexpr double kRoundingOfLevel = 1e-12;
 
 constexpr const char* kBecauseOfRamp =
-    "A scalar's variance is withheld, since it would count the steady change of that scalar's mean "
-    "over the whole box.";
+    "A scalar's variance is withheld, as are its fluxes, since they would count the steady change "
+    "of that scalar's mean over the whole box.";
 
 constexpr const char* kBecauseOfMixing =
     "Its stresses are withheld, since they would count the pulsation. An average that keeps x "
@@ -68,11 +68,11 @@ LocalAverage::LocalAverage(const Case& settings, Index number, const Windows& wi
     mean.join(estimator_.pulse().pieces()[n++], gain);
   for (Index n = 0; n < std::ssize(settings.scalars); ++n) {
     levels_.at(n) = mean.levels.at(n) / mean.weight;
-    if (!shape_.has_level.at(n) && whole_.is_ramped.at(n)) {
-      Named& variance =
-          *std::ranges::find(quantities_, group_of(settings.scalars[n]) + "variance", &Named::name);
-      variance.why_no_values = variance.why_no_errors = kBecauseOfRamp;
-    }
+    if (shape_.has_level.at(n) || !whole_.is_ramped.at(n)) continue;
+    const auto products =
+        std::span(quantities_).last(shape_.products).subspan(kProductsOfFlow.size());
+    for (Named& product : products.subspan(n * kProductsOfScalar, kProductsOfScalar))
+      product.why_no_values = product.why_no_errors = kBecauseOfRamp;
   }
 }
 

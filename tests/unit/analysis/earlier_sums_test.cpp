@@ -62,14 +62,34 @@ TEST(EarlierSums, HaveTheirPulsationTakenOut) {
   }
 }
 
-TEST(EarlierSums, OfARisingScalarKeepTheirMeanAndGiveNoVariance) {
-  const Case settings = laminar("flow.re_bulk = 5\nscalars = [{ name = 'c', source = 1 }]");
-  const MemorySave begun = in_format_2(last_save(settings, {.last_step = 10}));
+Case with_source(int source) {
+  return laminar(
+      fmt::format("flow.re_bulk = 5\nscalars = [{{ name = 'c', source = {} }}]", source));
+}
+
+TEST(EarlierSums, OfARisingScalarKeepTheirMeanAndGiveNoVarianceOrFlux) {
+  // Without a source, the records are as narrow as all were in that format.
+  const MemorySave begun = in_format_2(last_save(with_source(0), {.last_step = 200}));
+  const Case settings = with_source(1);
   const MemorySave save = last_save(settings, {.last_step = 400, .resume = &begun});
   const Averaged local(settings, save, 0);
-  EXPECT_NEAR(local.of("scalars/c/mean")(3, 0, 0), 30, 0.1);
-  EXPECT_THAT(local.numbers("scalars/c/variance").values, testing::Each(testing::IsNan()));
+  EXPECT_NEAR(local.of("scalars/c/mean")(3, 0, 0), 10, 0.1);
+  for (const std::string name : {"variance", "flux_x", "flux_y", "flux_z"})
+    EXPECT_THAT(local.numbers("scalars/c/" + name).values, testing::Each(testing::IsNan())) << name;
   EXPECT_THAT(local.average.verdict(), testing::HasSubstr("variance is withheld"));
+}
+
+TEST(EarlierSums, ThatAreStillEmptyGiveAllThatANewJobDoes) {
+  const Case settings = with_source(1);
+  const MemorySave begun = in_format_2(last_save(settings, {.last_step = 10}));
+  const MemorySave save = last_save(settings, {.last_step = 400, .resume = &begun});
+  const MemorySave whole = last_save(settings, {.last_step = 400});
+  const Averaged local(settings, save, 0), expected(settings, whole, 0);
+  EXPECT_NEAR(local.of("scalars/c/mean")(3, 0, 0), 30, 0.1);
+  for (const std::string name : {"mean", "variance", "flux_x", "flux_y", "flux_z"})
+    EXPECT_EQ(local.numbers("scalars/c/" + name).values,
+              expected.numbers("scalars/c/" + name).values)
+        << name;
 }
 
 }  // namespace
