@@ -15,7 +15,7 @@ import numpy as np
 import pytest
 
 from builds import with_sick_disks
-from cluster import background, read_rows, wait_until
+from cluster import BINARY, background, read_rows, wait_until
 from relay import Hangup, relayed
 
 READ = "/v1/datasets/read"
@@ -197,6 +197,22 @@ def test_a_field_that_is_sent_by_parts_makes_one_job_once_it_is_whole(cluster, c
         cluster.wait_for(each)
         cluster.export(each, tmp_path / each)
     assert read_rows(tmp_path / job) == read_rows(tmp_path / whole)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first checks the whole file")
+def test_each_part_reads_only_its_share_of_the_file(cluster, case, tmp_path):
+    write_large_start(tmp_path / "start.h5", 0)
+    path = case(initial={"kind": "file", "path": "start.h5"})
+
+    def bytes_read_by(part: int) -> int:
+        # A shell's counts include those of its finished children.
+        counts = subprocess.check_output(
+            ["sh", "-ec", '"$@"; read -r _ bytes < /proc/$$/io; echo $bytes', "sh", BINARY,
+             "submit", path, "--request-id", "shares", "--part", f"{part}/{SLABS}",
+             "--cluster", cluster.folder])
+        return int(counts)
+
+    assert bytes_read_by(1) < 2 * bytes_read_by(2)
 
 
 def test_a_repeated_part_keeps_the_upload_open_while_it_reads_what_it_sent(case, relay, tmp_path):

@@ -1,4 +1,5 @@
 // The workers' tree only hastens, and never condemns.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -78,6 +79,19 @@ TEST_F(Relays, NoReportIsSentToOneThatIsStillOutOfReach) {
   for (world.run_for(3); world.now < top.isolated_until; world.tick())
     ASSERT_EQ(world.tree.relay_of(world.machine(2)), nullptr);
   EXPECT_LE(world.run_until([&] { return world.tree.relay_of(world.machine(2)) == &top; }, 60), 40);
+}
+
+TEST_F(Relays, KnownIssueOneThatStallsSendsNoWorkerToTheLeader) {
+  const auto count_direct = [&] {
+    return std::ranges::count_if(world.machines.all, [&](auto& each) {
+      return world.tree.relay_of(each.second) == nullptr;
+    });
+  };
+  const Index before = count_direct();
+  Index most_direct = before;
+  for (top.frozen_until = world.now + 3; world.now < top.frozen_until; world.tick())
+    most_direct = std::max<Index>(most_direct, count_direct());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(most_direct, before), "most_direct");
 }
 
 TEST_F(Relays, AnotherTakesThePlaceOfOneThatIsLost) {
