@@ -18,4 +18,5 @@ and [raised the drag of roughness](lifted-peaks-raise-the-drag-of-random-ground.
 [Posts and shorter fences](thin-fence-on-a-footing-is-still-accepted.md) were refused later.
 
 **Left.** A stored job keeps its leaking fence. A post or a short fence among roughness, or a low one, passes for roughness.
-To refuse those would refuse every random map.
+To refuse those would refuse every random map, and to lift them is the first fix again. A stored job must go on over the ground that it had.
+The two `Ground.KnownIssue...` tests are expected to fail.

@@ -287,13 +287,41 @@ TEST(Ground, APostOrAFenceOfAnyLengthIsRefusedOnAFootingAndOnAHill) {
       }
 }
 
+// On the face before the cell (k, i), up to a height of 0.25.
+bool stops_flow(const Case& settings, int component, Index k, Index i) {
+  for (Index j = 0; settings.grid.y(j) + 1 < 0.25; ++j)
+    if (*ground_of(settings)->components.at(component).rates.from(j, k, i) != kRateInSolid)
+      return false;
+  return true;
+}
+
 TEST(Ground, APostOfTwoCellsStopsTheFlowUpToItsCrest) {
   const auto post = [](double k, double i) { return k < 2 && i < 2 ? 0.25 : 0; };
   const Case settings = open_channel_over(map_of(12, 24, post), "re_bulk = 200");
   require_no_idle_keys(settings);
-  for (const int c : {kU, kW})
-    for (Index j = 0; settings.grid.y(j) + 1 < 0.25; ++j)
-      EXPECT_EQ(*ground_of(settings)->components.at(c).rates.from(j, 1, 1), kRateInSolid);
+  for (const int c : {kU, kW}) EXPECT_TRUE(stops_flow(settings, c, 1, 1)) << c;
+}
+
+bool stops_flow_in_column_5(const Case& settings) {
+  return stops_flow(settings, kU, 0, 5) || stops_flow(settings, kU, 0, 6);
+}
+
+// Expected to fail.
+TEST(Ground, KnownIssueAStoredJobsFenceOfOneCellStopsTheFlowUpToItsCrest) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stops_flow_in_column_5(over_a_thin_fence(12))), "stops_flow");
+}
+
+// Expected to fail.
+TEST(Ground, KnownIssueAPostAmongRoughnessIsRefusedOrStopsTheFlowUpToItsCrest) {
+  for (const double length : {1, 2}) {
+    std::mt19937 random(1);
+    const auto height = [&](double k, double i) {
+      return k < length && i == 5 ? 0.25 : 0.1 * std::generate_canonical<double, 32>(random);
+    };
+    const Case settings = open_channel_over(map_of(12, 24, height), "re_bulk = 200");
+    require_no_idle_keys(settings);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stops_flow_in_column_5(settings)), "stops_flow");
+  }
 }
 
 TEST(Ground, ARidgeWithHollowSidesIsNoFence) {
