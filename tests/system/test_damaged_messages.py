@@ -1,12 +1,14 @@
-"""A message between solvers that is damaged on its way."""
+"""A message between solvers, or an upload, that is damaged on its way."""
 import os
 import re
 import subprocess
 from pathlib import Path
 
+import h5py
 import pytest
 
 from cluster import Cluster, millrace, read_rows
+from test_starts import GRID, ONE_STEP, field_on, write_field
 
 SETTINGS = dict(time={"steps": 600}, checkpoint={"every_steps": 50}, resources={"layout": [1, 2]})
 
@@ -48,3 +50,28 @@ def test_logs_and_nodes_name_both_ends(start_cluster, case, flipping):
     for own, other in (ends, ends[::-1]):
         [node] = cluster.nodes(name=own, strikes=0)
         assert f"a message between it and {other} arrived damaged" in node["note"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slab is summed once it is read")
+def test_a_flip_as_a_start_is_read_reaches_no_job(start_cluster, case, library, tmp_path):
+    cluster = start_cluster(workers=1)
+    field = field_on(GRID["cells"], 1.2)
+    field["w"][12, 6, 8] = 0.1234567
+    write_field(tmp_path / "start.h5", field)
+    path = case(grid=GRID, time=ONE_STEP, initial={"kind": "file", "path": "start.h5"})
+    reads = tmp_path / "reads"
+    env = {**os.environ, "LD_PRELOAD": library("flip_a_read"), "READS": str(reads)}
+
+    def final_w(flip_at: int) -> bytes | None:
+        done = cluster.command("submit", path, status=None, env={**env, "FLIP_AT": str(flip_at)})
+        if done.returncode != 0:
+            return None
+        job = done.stdout.strip()
+        cluster.wait_for(job)
+        with h5py.File(cluster.export(job, tmp_path / job) / "final.h5") as final:
+            return final["w"][:].tobytes()
+
+    calm = final_w(0)
+    # The last read of the second command is the one that is sent.
+    is_harmless = final_w(2 * reads.stat().st_size) in (None, calm)
+    assert is_harmless

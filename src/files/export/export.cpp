@@ -74,18 +74,18 @@ Json summary_of(const JobResults& job, const StoredDataset* save, const Statisti
 
 void write_overview(JobResults& job, const StoredDataset* save, const Statistics* statistics,
                     TwoPasses& passes, const OverviewParts& parts = {}) {
-  const Path& folder = passes.folder();
+  const auto write = [&](const char* name, const std::string& text) {
+    PendingFile file(passes.folder() / name);
+    File(file.temporary(), O_WRONLY | O_CREAT).write_at(0, bytes_of(text));
+    passes.commit(file);
+  };
   Json summary = summary_of(job, save, statistics);
   summary.update(parts.summary);
-  if (!passes.is_trial()) {
-    Json plots = plots_of(job, save, statistics);
-    for (const Json& figure : parts.figures) plots["figures"].push_back(figure);
-    write_breaks_csv(breaks_in(job.status()), folder);
-    write_report(job.settings().name, std::vector<Json>(1, summary), plots, folder / "report.html");
-  }
-  PendingFile file(folder / "summary.json");
-  File(file.temporary(), O_WRONLY | O_CREAT).write_at(0, bytes_of(summary.dump(2) + "\n"));
-  passes.commit(file);
+  Json plots = plots_of(job, save, statistics);
+  for (const Json& figure : parts.figures) plots["figures"].push_back(figure);
+  if (!passes.is_trial()) write_breaks_csv(breaks_in(job.status()), passes.folder());
+  write("report.html", report_page(job.settings().name, std::vector<Json>(1, summary), plots));
+  write("summary.json", summary.dump(2) + "\n");
 }
 
 }  // namespace

@@ -53,7 +53,7 @@ std::vector<Path> plane_files(const Path& folder, const std::string& normal);
 
 // `save` and `statistics` are null before the first save.
 Json plots_of(JobResults& job, const StoredDataset* save, const Statistics* statistics);
-void write_report(std::string_view title, const std::vector<Json>& summaries, const Json& plots,
-                  const Path& path);
+std::string report_page(std::string_view title, const std::vector<Json>& summaries,
+                        const Json& plots);
 
 }  // namespace millrace::inline files

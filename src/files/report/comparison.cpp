@@ -123,7 +123,8 @@ std::vector<std::string> write_comparison(const std::vector<Path>& sources, cons
         " A flow without shear has no wall units, so the figures against y / h show each job in "
         "its case's own units.";
   for (const std::string& warning : warnings) note += " " + warning + ".";
-  write_report("Comparison", summaries, {{"figures", figures}, {"note", note}}, page);
+  const Json plots{{"figures", figures}, {"note", note}};
+  write_file_durably(page, bytes_of(report_page("Comparison", summaries, plots)));
   return warnings;
 }
 

@@ -27,14 +27,14 @@ void fill_in(std::string& page, std::string_view marker, std::string_view text) 
 
 std::string_view plot_script() { return kPlotScript; }
 
-void write_report(std::string_view title, const std::vector<Json>& summaries, const Json& plots,
-                  const Path& path) {
+std::string report_page(std::string_view title, const std::vector<Json>& summaries,
+                        const Json& plots) {
   std::string page(kReportPage);
   // The data go last, since they could hold a marker.
   fill_in(page, "/*PLOT_SCRIPT*/", kPlotScript);
   fill_in(page, "/*DATA*/",
           as_script_literal({{"title", title}, {"summaries", summaries}, {"plots", plots}}));
-  write_file_durably(path, bytes_of(page));
+  return page;
 }
 
 }  // namespace millrace::inline files

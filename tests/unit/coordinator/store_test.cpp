@@ -1,9 +1,11 @@
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <httplib.h>
 
 #include <random>
 
 #include "coordinator/test_cluster.hpp"
+#include "flipped_bit.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -94,6 +96,16 @@ TEST(RecordStore, AnyRangeOfALongLogReadsBackWhileEtcdHoldsFewKeys) {
   }
   EXPECT_LT(cluster[0].etcd.list("tail/").size(), 256U);
   EXPECT_LE(std::ssize(cluster[0].etcd.list(kReferencePrefix)), last / 8192 + 1);
+}
+
+// Expected to fail. A row has no sum between its arrival and the entry that holds it.
+TEST(RecordStore, KnownIssueARowWithAFlippedBitIsNotStored) {
+  TestCluster cluster(1);
+  cluster.start_all();
+  TestLeader leader(cluster[0]);
+  const leader::Batch batch{.logs = {{"job", rows_between(1, 5)}}};
+  const FlippedBit flipped(batch.logs[0].append[2].time);
+  EXPECT_NONFATAL_FAILURE(EXPECT_ANY_THROW(leader.store.commit(batch)), "doesn't");
 }
 
 TEST(RecordStore, AFileLostEverywhereIsLeftOutRatherThanStoppingTheCluster) {

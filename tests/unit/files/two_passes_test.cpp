@@ -61,7 +61,7 @@ class StruckOnce : public JobResults, ArraySource {
 std::map<std::string, std::uint64_t> numbers_in(const Path& folder) {
   std::map<std::string, std::uint64_t> sums;
   for (const Path& path : std::filesystem::directory_iterator(folder)) {
-    if (path.extension() == ".csv" || path.extension() == ".json")
+    if (path.extension() == ".csv" || path.extension() == ".json" || path.extension() == ".html")
       sums[path] = checksum(bytes_of(read_file(path)));
     if (path.extension() != ".h5") continue;
     const hdf5::Reader file(path);
@@ -71,7 +71,7 @@ std::map<std::string, std::uint64_t> numbers_in(const Path& folder) {
   return sums;
 }
 
-TEST(WrongBitsInAnExport, NeverReachTheRowsTheStatisticsOrAnAverage) {
+TEST(WrongBitsInAnExport, NeverReachTheRowsTheStatisticsAnAverageOrTheReport) {
   StruckOnce job;
   const TemporaryFolder folder;
   const auto write = [&] { export_results(job, FolderLock(folder.path(), {}), {.fields = false}); };
