@@ -154,3 +154,25 @@ workers. Only a folder was made full, and not a bucket.
 | A half-unpacked job | The leader says that it is the caller's, and still being unpacked |
 | An earlier pack | The new one is whole, and is of the same job, no earlier, with the same rows. Or the old one's index or rows fail their checksum |
 | The trial's file | Its name is random, and this call wrote it |
+
+### In `tools/slurm.sh`
+
+"Absent" means that `stat` said "no such file". Any other error ends the script.
+
+| What goes | The positive answer |
+| --- | --- |
+| Another job's mark | `squeue` succeeded, and lists that job as ended, or not at all, or without its first node. Or the mark names another folder, which exists |
+| `pack` | `pack.whole` exists. A folder gets that name only with an index and data for each part, all of one save |
+| A failed round's folder under `pack.partial` | This allocation made it, and never adopted it. The nodes keep the save |
+| `pack.partial`, at a start | It was listed without error, and any finished last pack in it was adopted. Or there is no `saves-on-nodes`, so `pack` has the last save. Or the user has changed `pack`, or this is a copy |
+| `saves-on-nodes`, removed | The pack's step is the job's saved step. Or it names another folder, which exists. Or Slurm's list of nodes, and the nodes' own answers, show that no quorum of the old coordinators is here. Or the old `cluster.json` is absent. Or the leader said five times that the save is lost, with every worker up |
+| `saves-on-nodes`, overwritten | It is this allocation's own, or the user's changed pack has been unpacked. The new one is synced and renamed |
+| The nodes' folders and `pack.partial`, at an end | This allocation has removed `saves-on-nodes`, or has yet to write it, so that they hold only what it unpacked or submitted. After a notice, the nodes wait for a file in this allocation's own cluster folder that says so |
+| The nodes' folders, at a start | They have this Slurm job's number, and `saves-on-nodes` is absent or names others |
+| The last allocation's saves, after the user has changed `pack` | `pack` was listed without error, its files' names are not those that were noted, and it has been unpacked |
+| An old cluster's folder | It has the script's form of name and a `cluster.json`, this job has claimed `FOLDER`, and no note of saves names it |
+| `rounds`, `notices`, `.extended` and the files of process ids | The script alone writes them, and they hold nothing of the job |
+| A process on a node | Its id was noted there, and its command line still has that folder |
+| Anything in `results` | Nothing goes. It is moved to a numbered folder that was absent |
+
+Two of these [had no such answer](bugs/slurm-takes-an-unreadable-folder-for-absent.md) until this list was made.

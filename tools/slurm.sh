@@ -169,10 +169,16 @@ exists() {
   [ "$answer" = yes ]
 }
 
+# Likewise, since a pattern matches nothing in a folder that cannot be read.
+require_readable() {
+  ! exists "$1/" || ls -R -- "$1/" > /dev/null || { say "cannot read $1" && exit 1; }
+}
+
 # If a note in FOLDER names this path as its folder, then FOLDER is a copy. Under a second mount,
 # only this job's mark shows that it is FOLDER itself.
 is_another_folder() {
-  [ -e "$1" ] && [ ! "$1" -ef "$out" ] && ! grep -qsxF -- "$out" "$1/.used-by-$task"
+  [ "$1" != "$out" ] && [ -e "$1" ] && [ ! "$1" -ef "$out" ] &&
+    ! grep -qsxF -- "$out" "$1/.used-by-$task"
 }
 
 # number_in_status [OBJECT] MEMBER prints that number of the job's status, or fails. The depth of a
@@ -337,6 +343,17 @@ write_last_pack() {
   forget_saves
 }
 
+is_archive() { [[ ${1##*/} =~ ^job-[0-9]+-[0-9] ]]; }
+
+# The script exports only after a pack, whereas `archive` may write there before the first.
+has_exported() {
+  exists "$out/results" || return 1
+  ! exists "$out/earlier-results" || return 0
+  local path paths=("$out"/results/{*,.[!.]*})
+  for path in "${paths[@]}"; do is_archive "$path" || return 0; done
+  ((${#paths[@]} == 0))
+}
+
 # Begins anew only in a folder that has no trace of a pack.
 find_pack() {
   pack=$out/pack
@@ -348,7 +365,7 @@ find_pack() {
     pack=${earlier[0]}
   elif ((${#earlier[@]} > 1)); then
     refuse "$out has several packs; rename the one to go on from to $out/pack"
-  elif [ -L "$out/pack" ] || [ -e "$out/results" ]; then
+  elif [ -L "$out/pack" ] || has_exported; then
     refuse "$out has been used, but its pack is missing; put that back, or name another folder"
   fi
 }
@@ -385,7 +402,8 @@ start_cluster() {
     [[ ! $i =~ /cluster-[0-9_]+\.[0-9]+$ || ! -e $i/cluster.json || $i == "$old_cluster" ]] || rm -rf "$i"
   done
   "${on_nodes[@]}" rm -rf "$data"
-  millrace cluster init --dir "$MILLRACE_CLUSTER" --coordinators "$(IFS=, && echo "${heads[*]}")"
+  millrace cluster init --dir "$MILLRACE_CLUSTER" --coordinators "$(IFS=, && echo "${heads[*]}")" \
+    > /dev/null
   start_nodes 0 1 2
   (trap - TERM && exec "${on_nodes[@]}" "$self" await_notice "$data" \
     "$rounds/last" "$parts" "$out/pack.partial/last") &
@@ -471,6 +489,9 @@ pack_what_was_left() {
   local folder packed cluster data job heads nodelist
   { read -r folder; read -r packed; read -r cluster; read -r data; read -r job; read -ra heads
     read -r nodelist; } < "$left" || refuse "$left is damaged; remove it to go on from the last pack"
+  is_there "$folder/" > /dev/null || {
+    say "cannot tell whether $folder exists; to leave the nodes' saves to it, remove $left" && exit 1
+  }
   if is_another_folder "$folder"; then
     forget_saves  # they are the original's
     return
@@ -479,7 +500,8 @@ pack_what_was_left() {
   local -x MILLRACE_CLUSTER=$out/$cluster
   local rounds=$out/$cluster/rounds packed_at=$SECONDS notice_step='' is_changed=0
   local outcome="the save that was left on $nodelist cannot be read from these nodes"
-  ! exists "$out/pack/" || ls "$out/pack/" > /dev/null
+  require_readable "$out/pack"
+  require_readable "$out/pack.partial"
   [[ ,$packed, == *",$(pack_name "$out/pack"),"* ]] || is_changed=1
   if ((is_changed)) && exists "$out/pack/"; then
     say "the pack has been changed since a save was left on $nodelist, so the job goes on from" \
@@ -554,7 +576,7 @@ set_results_aside() (
   local path number=1
   while exists "$out/earlier-results/$number"; do ((++number)); done
   for path in "$out"/results/*; do
-    [[ ! ${path##*/} =~ ^job-[0-9]+-[0-9] ]] || continue
+    ! is_archive "$path" || continue
     mkdir -p "$out/earlier-results/$number"
     mv -t "$out/earlier-results/$number" -- "$path"
   done

@@ -357,6 +357,39 @@ def test_nothing_in_the_results_is_deleted(allocation, case, tmp_path):
         assert (folder / "mine.txt").read_text() == "mine"
 
 
+@pytest.mark.parametrize("other", [None, "results/.mine", "earlier-results"])
+def test_an_archive_alone_is_no_trace_of_a_pack(allocation, start_cluster, case, tmp_path, other):
+    cluster, out = start_cluster(workers=1), tmp_path / "out"
+    cluster.wait_for(cluster.submit(case(output={"probes": [[1.0, 0.0, 1.0]]})))
+    cluster.command("archive", 1, "--out", out / "results")
+    [path] = out.glob("results/*/probes.h5")
+    archived = path.read_bytes()
+    if other:
+        (out / other).mkdir()
+    assert status_of(allocation(case(), out)) == (2 if other else 0)
+    assert path.read_bytes() == archived
+
+
+@pytest.mark.parametrize("unreadable", ["copy/pack.partial", "out"])
+def test_a_folder_that_gives_errors_is_not_taken_for_absent(allocation, case, tmp_path, unreadable):
+    leave_a_save(allocation, case, tmp_path, "it is killed")
+    (tmp_path / "out").rename(tmp_path / "copy")
+    (tmp_path / unreadable).symlink_to(tmp_path / unreadable)
+    assert status_of(allocation(case(), tmp_path / "copy")) == 1
+    assert "cannot tell whether" in (tmp_path / "log").read_text()
+    assert (tmp_path / "copy" / "saves-on-nodes").exists() and (tmp_path / unreadable).is_symlink()
+    assert list(tmp_path.glob("scratch/**/*.shard"))
+
+
+def test_a_log_on_a_full_disk_does_not_cost_the_requeue(allocation, case, tmp_path):
+    (tmp_path / "script.sh").write_text(batch_script().rstrip() + " &> /dev/full\n")
+    script = allocation(case(**ENDLESS), tmp_path / "out")
+    stepping_cluster(tmp_path / "out")
+    script.send_signal(signal.SIGUSR1)
+    assert status_of(script) > 3 and packs_in(tmp_path / "out") == ["pack"]
+    assert (tmp_path / "requests").read_text() == "requeue 7\n"
+
+
 def test_an_export_that_the_time_limit_cuts_is_left_to_the_next_allocation(
         allocation, case, tmp_path):
     arguments = case(), tmp_path / "out", "2h", "--steps", "2000"
