@@ -24,3 +24,14 @@ conditions is as before.
 id. It now has the host's name (`an_export_is_repeated_with_fewer_files_after_a_reboot`). It also found what stays open: a proxy holds a
 killed export's request, the export is repeated from the same folder without that file, and the request then lands
 (`a_killed_exports_late_field`). Only refusing every such repeat would stop that, and the manual allows them.
+
+These were weighed for that, by reading Amazon's guide to multipart uploads. None was built.
+
+| Option | Why not |
+| --- | --- |
+| Send every file in parts, and have the repeat abort the uploads that it lists | Listing needs `s3:ListBucketMultipartUploads` on the whole bucket, and aborting another's upload `s3:AbortMultipartUpload`. Under KMS, parts also need `kms:Decrypt`. The manual asks only for put, get, list and delete under the prefix, so keys that work today would fail |
+| The same, with each upload's id recorded under the prefix | No listing, but a small file then takes four writes for one, in every ordinary export. The guide also says that a completion may report success and leave no object, if a deletion came after the upload began |
+| The repeat writes an empty file of that name, which fails the late `If-None-Match` | It must stay for ever, and is a `final.h5` that does not open |
+| The repeat waits, and then removes what has landed | A proxy may hold a request for any time |
+
+A server without conditions has no way to stop a request that has been sent. `a_server_without_conditions` is expected to fail, with one that refuses them.

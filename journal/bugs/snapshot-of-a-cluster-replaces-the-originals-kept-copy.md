@@ -17,6 +17,8 @@ give nothing at all.
 stale copy. Keeping them for 24 intervals would rest on a guess about the other's clock and settings. A lease at the target fails
 if the original is off during a drill. One gap cannot be closed: until the copy has written its claim, the original cannot know of
 it. So for its first moments the copy may show a generation that has been replaced since the snapshot, as any old records do.
+Hiding the generations until the first copy would hide them after every plain restart, and for good from a job whose save is lost, which
+needs them most. `KeptCopies.KnownIssue` shows the gap, and is expected to fail.
 
 **Test.** `a_cluster_leaves_the_generations_that_it_was_started_with` and
 `KeptCopies.ACopyThatCannotKnowItLeavesItsOriginalsGenerations`. The further listing has no test of its own.

@@ -13,3 +13,5 @@
 | In an outage, 429 datasets of records had only one join | A limit of speed, not fixed. Joins go one at a time, with 64 parts each, and a tiny job that saves twelve times a second outruns them on a busy machine: 1,236 datasets after 130 s. In one run each of 75 s, 0.4.0 reached 367, and a cluster with no target 176 |
 | After a rebuild of 468 attempts, `logs` no longer says "joined again" | By reading, meant: it keeps 300 events, and only 20 about saves |
 | The same s3:// address on another server counts as a renewal, and `--off` forgets former keys | True by reading, and left. Each job is copied again, since its indexes are not found there. The old server keeps its files, which `unpack` reads with its keys |
+| With Slurm's log on the full disk, the script exited 1 and did not requeue | Reproduced and [fixed](../bugs/slurm-ends-if-its-log-is-on-a-full-disk.md) |
+| `submit` accepts a branch of a save that is lost for good, and it stays paused | Reproduced in the leader's model, and no bug. A leader cannot know that a save is lost for good: workers return, a save is fetched or computed again, and even emptied disks may be put back. The branch's `reason` says that its start cannot be made whole, and it runs once that is back. `WeakSaves.ABranchOfASaveThatSeemsLostSaysSoAndRunsOnceTheDisksAreBack` |

@@ -284,12 +284,12 @@ def test_an_export_that_has_lost_its_turn_completes_no_upload(server, cluster, c
 
 
 @contextlib.contextmanager
-def frozen_export(server, cluster, job, prefix, method, *options):
+def frozen_export(server, cluster, job, prefix, method, *options, passes=lambda data: False):
     """Its request for final.h5 arrives at the end, and its turn can be taken before."""
     has_come, may_pass = hold_up(server, b"/final.h5" + (
         b"?uploadId" if method == b"POST" else b" "), method)
     holds_up, own = server.holds_up, b"/eu-west-1/"
-    server.holds_up = lambda data: own in data and (
+    server.holds_up = lambda data: own in data and not passes(data) and (
         holds_up(data) or (has_come.is_set() and not may_pass.is_set()))
     with background("export", job, "--out", f"s3://{prefix}", *options, "--staging", "frozen",
                     "--cluster", cluster.folder,
@@ -322,6 +322,23 @@ def test_a_frozen_writers_last_request_leaves_its_successors_file(
             cluster.command(*words, env=server.environment())
         sent = results_in(server, prefix)
     assert results_in(server, prefix) == sent
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="only a server can stop a request that has been sent")
+def test_a_frozen_writer_is_kept_out_by_a_server_without_conditions(server, cluster):
+    def is_conditional(data):
+        return data.startswith(b"PUT /bucket/plain/final.h5 ") and b"\r\nIf-" in data
+
+    # Such a request fails its signature, and the answer is changed to "not implemented".
+    server.changed = lambda data: (data.replace(b"\r\nIf-", b"\r\nNo-", 1) if is_conditional(data)
+                                   else data.replace(b"HTTP/1.1 403", b"HTTP/1.1 501", 1))
+    with frozen_export(server, cluster, 1, "bucket/plain", b"PUT", passes=is_conditional):
+        extend(cluster, 21)
+        cluster.command("export", 1, "--out", "s3://bucket/plain", env=server.environment())
+        sent = results_in(server, "bucket/plain")
+    if results_in(server, "bucket/plain")["final.h5"] != sent["final.h5"]:
+        pytest.fail("the field of step 20 has replaced that of step 21")
 
 
 def test_an_export_is_refused_if_a_frozen_one_could_add_a_field_to_it(server, cluster):

@@ -51,6 +51,32 @@ TEST_F(WeakSaves, AFinishedBranchOfABranchWhoseStartsAreLostPausesAndNamesWhatIs
   EXPECT_THAT(status().value("reason", ""), testing::HasSubstr("job = 1 and step = 20"));
 }
 
+// No leader can tell that a save is lost for good, since even an emptied disk may be put back.
+TEST_F(WeakSaves, ABranchOfASaveThatSeemsLostSaysSoAndRunsOnceTheDisksAreBack) {
+  start(small_case(1, 40));
+  world_.run_until(job_, "finished", 60);
+  world_.run_for(60);
+  const auto before = world_.machines.all;
+  for (auto& [name, machine] : world_.machines.all) {
+    world_.crash(machine);
+    world_.machines.wipe(machine);
+    world_.machines.start(machine);
+  }
+  world_.run_for(600);
+  turn_to_branch(small_case(1, 20));
+  world_.run_for(60);
+  EXPECT_EQ(status()["state"], "paused");
+  EXPECT_THAT(status().value("reason", ""),
+              testing::HasSubstr("its start field cannot be made whole: too few"));
+  for (auto& [name, machine] : world_.machines.all) {
+    world_.crash(machine);
+    machine = before.at(name);
+    world_.crash(machine);
+    world_.machines.start(machine);
+  }
+  world_.run_until(job_, "finished", 600);
+}
+
 TEST_F(WeakSaves, AStartThatMayReturnIsNotReplacedByOneWithOtherBits) {
   world_.machines.spread = 1e-12;
   finish_alone(small_case(1, 105));

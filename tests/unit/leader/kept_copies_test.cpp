@@ -1,6 +1,8 @@
 // When jobs are copied outside the cluster, and which copies stay.
 #include "leader/kept_copies.hpp"
 
+#include <gtest/gtest-spi.h>
+
 namespace millrace::model {
 namespace {
 
@@ -285,6 +287,23 @@ TEST_F(KeptCopies, ACopyThatCannotKnowItLeavesItsOriginalsGenerations) {
   world_.run_for(200);
   for (const auto& [name, datasets] : shared) EXPECT_TRUE(target_.generations.contains(name));
   EXPECT_EQ(target_.generations.size(), shared.size() + 2);
+}
+
+// Expected to fail. Such a start looks like a plain one, after which the copy must still be shown.
+TEST_F(KeptCopies, KnownIssueAGenerationThatTheOriginalHasReplacedIsNotShown) {
+  start(small_case(1, 40));
+  await_copy_of(40);
+  target_.has_original = true;
+  target_.generations.clear();
+  target_.seconds = 10;
+  world_.records = leader::Records::maybe_old;
+  world_.replace_leader(1);
+  world_.run_for(5);
+  ASSERT_TRUE(target_.generations.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept(), 0), "kept()");
+  world_.run_for(60);
+  EXPECT_EQ(target_.generations.size(), 1);
+  EXPECT_EQ(kept(), 40);
 }
 
 TEST_F(KeptCopies, RecordsThatMayBeOldHaveEachPlaceLookedAt) {

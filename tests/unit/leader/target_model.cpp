@@ -17,7 +17,7 @@ void Target::tend() {
   for (const auto& [job, seen] : world_.seen)
     if (const auto progress = progress_of(world_.store, job))
       for (const Generation& each : progress->kept.generations)
-        require(generations.contains(each.place + "/" + each.index),
+        require(has_original || generations.contains(each.place + "/" + each.index),
                 "job {} counts on a generation that has been removed", job);
   for (const auto& errand : world_.leader().errands()) {
     double& due = due_.try_emplace(errand->id, world_.now + seconds).first->second;

@@ -18,6 +18,7 @@ class Target {
   double seconds = 2;  // that each errand takes
   double denies_until = 0;
   bool is_taken = false;        // the next copy finds another cluster's index
+  bool has_original = false;    // which may remove generations that this cluster counts on
   std::set<DatasetId> damaged;  // until they are written again
   std::set<DatasetId> unreadable;
   std::map<std::string, std::string> unread_indexes;  // with why

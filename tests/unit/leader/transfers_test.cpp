@@ -1,6 +1,8 @@
 // The parts of an export or a pack get one save, or else a refusal.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "cluster/leader/state/records.hpp"
 #include "leader/world.hpp"
 
 namespace millrace::model {
@@ -96,6 +98,41 @@ TEST_F(Transfers, APartThatComesTooLateIsRefusedUntilOneThatWasDoneBeginsAnew) {
   const Json first = fetch(2);
   EXPECT_NE(first, lapsed);
   for (const Index part : {1, 3}) EXPECT_EQ(fetch(part), first);
+}
+
+TEST_F(Transfers, OnlyAPacksLatePartAsksForEmptyFolders) {
+  for (const bool is_pack : {false, true}) {
+    if (is_pack) request["pack"] = true;
+    world.run_for(10);
+    fetch(2);
+    world.run_for(100);
+    const std::string advice = begin(1).body.dump();
+    EXPECT_THAT(advice, testing::HasSubstr("run part 2/3 again"));
+    EXPECT_EQ(advice.find("empty folders") != std::string::npos, is_pack) << advice;
+  }
+}
+
+// Expected to fail. Once output has been archived, `pack` replaces only a pack whose attempt it
+// finds in the job's record, and that cannot grow for ever.
+TEST(Packs, KnownIssueTheAttemptOfAnEarlierOneIsKnownAfterAnyNumberOfOthers) {
+  World world(1, 1);
+  const JobId job = world.submit(small_case(1, 1));
+  world.run_until(job, "finished", 30);
+  const auto stored = [&]() -> auto& {
+    return world.store.state.files.at(std::string(leader::kAttemptPrefix) + job);
+  };
+  // As after 5,000 attempts, which would take minutes. The pack is of the first.
+  constexpr double kPacked = 1;
+  auto record = leader::unpack<leader::AttemptRecord>(stored());
+  record.history.resize(100, record.history.back());
+  for (Index each = 0; each < 4900; ++each) record.before_history.emplace_back(kPacked + each, 0);
+  stored() = leader::pack(record);
+  world.replace_leader(1);
+  world.run_for(10);
+  ASSERT_EQ(world.ask("extend", job, {{"steps", 2}}).status, 200);
+  world.run_until([&] { return world.seen[job].saved_step == 2; }, 30);
+  record = leader::unpack<leader::AttemptRecord>(stored());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record.before_history.at(0).first, kPacked), "kPacked");
 }
 
 TEST_F(Transfers, APartThatWasForgottenIsNotCountedAsDoneThoughItsSaveIsStillThere) {

@@ -44,8 +44,8 @@ TransferPart::TransferPart(Cluster& cluster, Job& job, const Request& request)
       count_(count_field(request.body, "parts", kMostParts)),
       place_(count_field(request.body, "part", count_) - 1),
       user_(request.user),
-      name_(fmt::format("{} parts of {}'s {}", count_, request.user,
-                        request.body.contains("pack") ? "pack" : "export")),
+      is_pack_(request.body.contains("pack")),
+      name_(fmt::format("{} parts of {}'s {}", count_, user_, is_pack_ ? "pack" : "export")),
       is_repeat_(field<bool>(request.body, "repeat") == true),
       folder_(field<std::uint64_t>(request.body, "folder")),
       finds_files_(field<bool>(request.body, "finds_files")) {}
@@ -134,8 +134,9 @@ void TransferPart::refuse(const std::optional<DatasetId>& save, Index written) c
   ++lease_of(job_, name_).tries[place_];
   fail<Refused>(
       "part {0}/{1} was written as of step {2}, and the job's data has changed since; the parts "
-      "must be of one save, so run part {0}/{1} again, and then all the others within a minute",
-      written + 1, count_, save ? save->step : Step());
+      "must be of one save, so run part {0}/{1} again, and then all the others within a minute{3}",
+      written + 1, count_, save ? save->step : Step(),
+      is_pack_ ? ", all into empty folders, since a part does not replace an earlier pack" : "");
 }
 
 // A transfer is forgotten only once it is over, and then only for another of the same user.

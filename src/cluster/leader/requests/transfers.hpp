@@ -51,6 +51,7 @@ class TransferPart {
   Index count_;
   Index place_;  // from 0
   std::string user_;
+  bool is_pack_;
   std::string name_;
   bool is_repeat_;  // its client's last try failed, which this leader may not have seen
   std::optional<std::uint64_t> folder_;
