@@ -7,7 +7,7 @@
 **Cause.** The way back is added to whole planes, ground included. Stopping the start in the ground then took out that part, and the dyke's added mass.
 
 **Fix.** Under a pulsation, a stored start gets its bulk velocity back after each pass that stops it, as it does under a flow rate.
-The conversion could not do so, since only a projection knows the added mass.
+The conversion could not do so, since only a projection knows the added mass. [New ground must still stop the flow](pulsation-speeds-up-a-start-over-new-ground.md).
 
 **Test.** `test_a_tide_over_a_dyke_meets_the_phase`.
 

@@ -9,6 +9,7 @@
 #include "case/scales.hpp"
 #include "grid/view_sums.hpp"
 #include "stepping/columns.hpp"
+#include "stepping/known_ground.hpp"
 #include "stepping/mean_shifts.hpp"
 #include "stepping/profile_rates.hpp"
 #include "stepping/scalar_bounds.hpp"
@@ -333,8 +334,9 @@ void Integrator<Real>::stop_in_ground() {
   const StageTask task = stage_to_stop_in_ground(history_.time, step_size_.longest());
   measured_ = true;  // since this is not yet the flow of step 0
   // What has brought a stored start to a pulsation's phase was added to the ground too. The fluid
-  // must take that part over, as it does under a flow rate.
-  const bool keeps_bulk = settings.initial.is_stored() && drives_of(settings).pulsation;
+  // must take that part over, as it does under a flow rate. But new ground stops the flow itself.
+  const bool keeps_bulk = settings.initial.is_stored() && drives_of(settings).pulsation &&
+                          has_felt_ground(block, *ground_of(settings), now_.fluctuations[kU]);
   const MeanFlow given = now_.means;
   for (int pass = 0; pass < kPassesToStopInGround; ++pass) {
     predict({&task, 1}, now_, now_, {other_, 1, kTakeP}, task.dt);

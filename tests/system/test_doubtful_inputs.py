@@ -95,15 +95,33 @@ def test_a_faint_pulsation_takes_back_no_other_change(tmp_path, gradient, amplit
     assert bulk(child, "u") == pytest.approx(bulk(parent, "u"), abs=0.02)
 
 
-@pytest.mark.parametrize("height", [0.375, 0.625])
-def test_a_tide_over_a_dyke_meets_the_phase(tmp_path, height):
+@pytest.mark.parametrize("height, cells", [(0.375, 32), (0.625, 32), pytest.param(
+    0.375, 64, marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                       reason="interpolation lets the flow into the ground"))])
+def test_a_tide_over_a_dyke_meets_the_phase(tmp_path, height, cells):
     tables = OPEN | pulsed(0.0, 1.0, 4.0, viscosity=0.005) | {
         "grid": {"size": [2.0, 1.0, 1.0], "cells": [32, 16, 4]},
         "surface": {"shape": "cubes", "height": height, "spacing": [2.0, 0]}}
     first, _ = (final_field(tmp_path / name, **tables, initial={"kind": "rest"},
                             time={"end_time": end}) for name, end in (("whole", 4), ("parent", 6)))
+    tables["grid"]["cells"][0] = cells
     child = final_field(tmp_path / "child", **tables, initial=after("parent"), time=ONE_STEP)
     assert bulk(child, "u") == pytest.approx(bulk(first, "u"), abs=0.005)
+
+
+@pytest.mark.parametrize("parent", [
+    {"initial": {"kind": "laminar"}}, {"initial": SYNTHETIC},
+    {"initial": SYNTHETIC, "surface": {"shape": "cubes", "height": 0.25, "spacing": [2.0, 0]}}])
+def test_new_ground_stops_a_start_alike_under_a_faint_pulsation(tmp_path, parent):
+    tables = OPEN | {"grid": {"size": [2.0, 1.0, 1.0], "cells": [32, 16, 8]}, "time": ONE_STEP}
+    flow = {"viscosity": 0.02, "pressure_gradient": 0.06}
+    faint = flow | {"pulsation": {"amplitude": 1e-6, "period": 4.0}}
+    final_field(tmp_path / "parent", **tables, **parent, flow=faint)
+    steady, pulsating = (
+        final_field(tmp_path / name, **tables, flow=own, initial=after("parent") | {"scale": 1},
+                    surface={"shape": "cubes", "height": 0.625, "spacing": [2.0, 0]})
+        for name, own in (("steady", flow), ("pulsating", faint)))
+    assert np.abs(pulsating["u"] - steady["u"]).max() < 1e-4
 
 
 def test_all_rows_of_a_block_have_names_or_none(tmp_path):
