@@ -33,4 +33,17 @@ acknowledge changes on one disk, as a model that tested restores showed. Now nob
 So half of the members now elect an heir too, if most of all coordinators agree, which keeps the other half from doing the same.
 A member also counts as stranded if it has dropped one that is stuck, since that one need not have moved.
 `test_one_that_was_off_during_a_move_makes_a_quorum_with_one_other`. With five, two that were off and one of the other three still make no quorum,
-for that one may lack commits.
+for that one may lack commits (`Moves.KnownIssue`). It has had every *confirmed* one since those take three disks, but the two that failed are a quorum
+to etcd, and would return as a second cluster. So the rule was left as it is.
+
+**A dropped member that is told so.** A model that tested moves found this: A and B begin, A is swapped for C, and then C for A. B's etcd tells A's
+that it was removed, and A's exits with status 0 before it has been without a quorum for 5 s. So A never counted as stuck, and no heir was elected.
+That exit now makes it stuck. B then stops its etcd, and A's lasts long enough to take part. The test's third variant shows it.
+
+**The test's limit** had been raised from 15 s to 120 s, as the quorum took 13 to 15 s. Two waits were needless. The 5 s of patience began only after
+the 3 s in which a quorum is given up, and are 2 s in that case. And a stuck coordinator waited 3 s at a time for a quorum while the others waited
+for its vote. It now takes 10 to 12.3 s on a busy machine (15 runs), and the limit is 15 s again. An heir is elected up to 3 s sooner, which costs a copy of
+the records if a quorum would have come in that time.
+
+**The advice of `cluster replace`** was an empty data folder for each, which leaves no quorum if most move. A model that tested the operator's tools
+found that. It now advises the old folder: `test_the_advice_for_a_move_is_to_keep_the_data_folder`.

@@ -30,6 +30,14 @@ def stop_once_all_have_aged(nodes):
     nodes.cluster.down()
 
 
+def test_the_advice_for_a_move_is_to_keep_the_data_folder(tmp_path):
+    millrace("cluster", "init", "--dir", tmp_path / "cluster", "--coordinators",
+             "127.0.0.1,127.0.0.2,127.0.0.3")
+    said = millrace("cluster", "replace", "coordinator-2", "--dir", tmp_path / "cluster",
+                    "--host", "127.0.0.4").stdout
+    assert "Start coordinator-2 on 127.0.0.4 with its old data folder" in said
+
+
 def test_two_that_have_moved_with_their_records_outlive_the_thirds_disk(start_cluster, case):
     cluster = start_cluster(workers=1, coordinators=3)
     job = cluster.submit(case())
@@ -164,8 +172,11 @@ def test_three_of_five_that_have_moved_confirm_nothing_on_two_disks(start_cluste
         assert holds_for(5, lambda: api.post("/v1/nodes/worker-1/drain", {})[0] == 503)
 
 
-@pytest.mark.parametrize("moved", [3, 2])
-def test_one_that_was_off_during_a_move_makes_a_quorum_with_one_other(start_cluster, case, moved):
+@pytest.mark.parametrize("moved, fails_next", [(3, 1), (2, 1), (3, 2)])
+def test_one_that_was_off_during_a_move_makes_a_quorum_with_one_other(
+    start_cluster, case, moved, fails_next
+):
+    """If the absent one fails next, the first returns to an etcd that has dropped it."""
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:
         first, second, absent = nodes.coordinators
@@ -175,12 +186,13 @@ def test_one_that_was_off_during_a_move_makes_a_quorum_with_one_other(start_clus
         nodes.start(first, second, *nodes.workers)
         wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
         rows = {}
-        for failing, returning in (first, absent), (second, first):
+        for failing, returning in (first, absent), (nodes.coordinators[fails_next], first):
             job = cluster.submit(case())
             rows[job] = cluster.watch(job)
             nodes.kill(failing)
             nodes.start(returning)
-            wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
+            wait_until(lambda: any(status == 200 for status, _ in nodes.answers()),
+                       timeout=15 if returning == absent else 120)
             assert {job: cluster.watch(job) for job in rows} == rows
-        nodes.start(second)
+        nodes.start(failing)
         nodes.wait_for_all()

@@ -153,9 +153,13 @@ void replace(const ClusterOptions& options) {
   *found = coordinator_at(options.name, options.rack.empty() ? found->rack : options.rack,
                           first_address(options.host));
   renew(options, settings);
-  fmt::print("Start {} on {} with {}, and each worker again with the new cluster.json.\n",
-             options.name, found->api.host,
-             settings.coordinators.size() == 1 ? "its old data folder" : "an empty data folder");
+  fmt::print(
+      "Start {} on {} with its old data folder, and each worker again with the new cluster.json.\n",
+      options.name, found->api.host);
+  if (settings.coordinators.size() > 1)
+    fmt::print(
+        "If that folder is lost, an empty one will do, provided that most coordinators keep "
+        "theirs.\n");
 }
 
 void accept_loss(Client& client, const ClusterOptions& options) {

@@ -1,5 +1,6 @@
 #include "cluster/coordinator/store/moves.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace millrace::coordinator {
@@ -36,6 +37,12 @@ TEST(Moves, HalfOfTheMembersDoOnlyWithMostOfTheCoordinators) {
   const Greetings all{{"b", stopped_at({2, 1})}, {"c", voter_for("b")}};
   EXPECT_TRUE(has_inherited("b", all, {"a", "b"}, 2));
   EXPECT_FALSE(has_inherited("b", all, {"a", "b", "c", "d"}, 3));
+}
+
+// Of five, "d" and "e" missed the move, and "a" and "b" have failed since.
+TEST(Moves, KnownIssueTwoOfFiveThatMissedAMoveMakeNoQuorumWithOneOther) {
+  const Greetings all{{"c", stopped_at({2, 1})}, {"d", voter_for("c")}, {"e", voter_for("c")}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_inherited("c", all, {"a", "b", "c"}, 3)), "inherited");
 }
 
 }  // namespace

@@ -26,8 +26,10 @@ constexpr double kHeldBackSeconds = 1;
 // With no quorum, before etcd is started again with a longer or a shorter limit for its elections.
 constexpr double kSlowingSeconds = 20;
 constexpr double kQuickeningSeconds = 2;
-// With no quorum, before the members' addresses are suspected.
+// With no quorum, before the members' addresses are suspected: since etcd started, and since a
+// quorum was given up for lost, which itself takes seconds.
 constexpr double kStrandingSeconds = 5;
+constexpr double kLapsedSeconds = 2;
 
 // Until then, newer records that are yet to be put back may name files that these do not.
 bool is_vouched_for(const Greeting& own) { return !own.unvouched && !own.disk.doubted; }
@@ -117,6 +119,8 @@ void EtcdMember::require_viable() const {
 // Neither being killed, nor a full disk, nor a port that is taken says anything against its data.
 Seconds EtcdMember::note_exit(int status) {
   process_.reset();
+  // So etcd ends when another member has dropped it, too soon for check_addresses to tell.
+  if (status == 0 && !peers_.own().has_moved) peers_.set(&Greeting::has_moved, false);
   if (const auto lack = has_etcd_data(site_) ? lack_of_room(site_) : std::nullopt) {
     set_obstacle(fmt::format(
         "this coordinator's etcd stopped, and {}. Make room without deleting its records, and "
@@ -225,10 +229,11 @@ void EtcdMember::fit_elections_to_disks() {
 }
 
 void EtcdMember::check_addresses() {
-  const double now = monotonic_seconds(), patience = kStrandingSeconds * peers_.slowness();
+  const double now = monotonic_seconds(), slowness = peers_.slowness();
+  const double patience = kLapsedSeconds * slowness;
   if (peers_.own().has_quorum()) in_quorum_at_ = now;
   if (now - stuck_since_ < patience) cease_to_be_stranded();
-  if (now - std::max(in_quorum_at_, started_) < patience) return;
+  if (now - in_quorum_at_ < patience || now - started_ < kStrandingSeconds * slowness) return;
   if (membership_.is_dropped()) return process_.reset();
   if (now - stuck_since_ < patience) return;
   voters_.clear();
@@ -567,6 +572,8 @@ void EtcdMember::catch_up() {
     peers_.grow_older();
   }
   membership_.ask_for_vote();
+  // A shorter wait, for the others may be about to elect an heir with it.
+  if (peers_.own().has_moved.has_value()) etcd_.require_serving();
   etcd_.require_quorum(peers_.slowness());
   membership_.store_own_address(etcd_);
   voting_ = true;
