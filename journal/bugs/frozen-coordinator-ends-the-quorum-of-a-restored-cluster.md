@@ -29,4 +29,4 @@ Only the chosen one was built.
 and `Circles.*`.
 
 **Cost and limit.** A cluster that has ever had a copied folder writes a few small files at each start. A snapshot of a whole volume is not known
-for a restore, and so begins no circle.
+for a restore, and so begins no circle. The first test's variant `put_back_as_a_snapshot` is expected to fail.

@@ -16,3 +16,11 @@ Counting workers alone would have let whoever has a leaked key pose as them.
 guards the other side.
 
 **Cost and limit.** One more field. If any worker still calls with the later key, that key counts, and `nodes` says to copy it to the others.
+
+**That test failed now and then,** for two reasons. Neither was in `is_undone`, which had been the guess.
+
+- The leader answered as soon as workers had vouched for the backups, but the disks noted that up to half a second later. A third coordinator that
+  started in between took them for outdated copies, and they gave way to it (1 run of 12). The first answer after a restore now waits for those notes,
+  for 3 s at most: `test_restored_records_are_shown_only_once_their_disks_note_that_they_count`. A third that starts *before* any answer may still prevail, as it should.
+- A backup from the first moments of a cluster has no stamp, and was known for a copy only if it was born half a second after the original (1 run of 40).
+  That allowance is for two clocks, but both times are births, so it is now 10 ms: `Disk.SoIsOneThatIsMadeAtOnce`.

@@ -235,7 +235,16 @@ def test_a_doubted_disk_does_not_overwrite_backups_from_its_doubt_that_have_gone
         assert cluster.watch(job) == rows
 
 
-def restore_all_but_the_third(nodes, case, tmp_path, stop=Nodes.kill):
+def put_back_as_a_snapshot(nodes, name, copy):
+    """Its record then fits the times of its files, as it would on a snapshot of the volume."""
+    nodes.put_back(name, copy)
+    if name in nodes.coordinators:
+        path = nodes.data(name) / "disk.json"
+        change_disk_record(path, without=["born"],
+                           stamp=next(nodes.data(name).glob("stamp*")).stat().st_ctime_ns)
+
+
+def restore_all_but_the_third(nodes, case, tmp_path, stop=Nodes.kill, put_back=Nodes.put_back):
     """Gives a job that has run since, and its rows."""
     *pair, third = nodes.coordinators
     restored = [*pair, *nodes.workers]
@@ -245,7 +254,7 @@ def restore_all_but_the_third(nodes, case, tmp_path, stop=Nodes.kill):
     stop(nodes, third)
     nodes.kill(*restored)
     for name in restored:
-        nodes.put_back(name, tmp_path / name)
+        put_back(nodes, name, tmp_path / name)
     nodes.start(*restored)
     job = nodes.cluster.submit(case())
     rows = nodes.cluster.watch(job)
@@ -306,12 +315,21 @@ def test_a_sole_survivor_does_not_give_way_to_one_that_missed_the_restore(
         assert cluster.watch(job) == rows
 
 
-def test_an_etcd_that_was_frozen_during_a_restore_is_kept_out(start_cluster, case, tmp_path):
+class LogsMet(Exception):
+    pass
+
+
+@pytest.mark.parametrize("put_back", [
+    Nodes.put_back, pytest.param(put_back_as_a_snapshot, marks=pytest.mark.xfail(
+        strict=True, raises=LogsMet, reason="a snapshot looks like an ordinary start"))])
+def test_an_etcd_that_was_frozen_during_a_restore_is_kept_out(
+    start_cluster, case, tmp_path, put_back
+):
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:
         first, second, third = nodes.coordinators
         try:
-            restore_all_but_the_third(nodes, case, tmp_path, stop=Nodes.freeze)
+            restore_all_but_the_third(nodes, case, tmp_path, Nodes.freeze, put_back)
             nodes.kill(first)
 
             def has_quorum():
@@ -322,9 +340,56 @@ def test_an_etcd_that_was_frozen_during_a_restore_is_kept_out(start_cluster, cas
             for pid in etcds:  # ahead of its coordinator
                 os.kill(pid, signal.SIGCONT)
             # If the two logs meet, they make a quorum, or one of the etcds panics.
-            assert holds_for(40, lambda: not has_quorum() and etcds_of(nodes) == etcds)
+            if not holds_for(40, lambda: not has_quorum() and etcds_of(nodes) == etcds):
+                raise LogsMet
         finally:
             nodes.kill(third)
+
+
+def test_one_that_was_frozen_during_a_restore_is_not_up_until_it_has_joined(
+    start_cluster, case, tmp_path
+):
+    """Or a backup that is made once all are up would hold its abandoned records."""
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        third = nodes.coordinators[-1]
+        try:
+            restore_all_but_the_third(nodes, case, tmp_path, Nodes.freeze)
+        finally:
+            nodes.signal(signal.SIGCONT, third)
+        nodes.wait_for_all()
+        assert (nodes.data(third) / "set-aside").exists()
+
+
+def test_restored_records_are_shown_only_once_their_disks_note_that_they_count(
+    start_cluster, tmp_path
+):
+    """Until then the third, which has later records, would prevail if it were started."""
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        *pair, third = nodes.coordinators
+        restored = [*pair, *nodes.workers]
+        back_up(nodes, restored, tmp_path)
+        nodes.kill(*restored, third)
+        for name in restored:
+            nodes.put_back(name, tmp_path / name)
+        nodes.start(*restored)
+        wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
+        for name in pair:
+            assert [note["is_vouched_for"] for _, note in record(nodes, name)["restores"]
+                    if note["name"] == name] == [True]
+
+
+def test_a_worker_that_restarts_counts_once_among_those_that_a_backup_awaits(start_cluster):
+    with Nodes(start_cluster(workers=1, coordinators=3)) as nodes:
+        def restart_and_count():
+            nodes.kill(*nodes.workers)
+            nodes.start(*nodes.workers)
+            wait_until(lambda: nodes.cluster.nodes(role="worker")[0]["state"] != "down")
+            return max(record(nodes, name)["workers"] for name in nodes.coordinators)
+
+        wait_until(lambda: all(record(nodes, name)["workers"] for name in nodes.coordinators))
+        assert holds_for(4, lambda: restart_and_count() == 1)
 
 
 def test_a_leader_that_was_frozen_during_a_restore_gives_no_orders_and_joins_afresh(

@@ -246,8 +246,6 @@ def restore_all_but_the_third_to_before_a_rekey(machines: Machines, tmp_path: Pa
         (tmp_path / "backup" / name).rename(machines.root / name)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="now and then `nodes` first blames a restored coordinator")
 @pytest.mark.parametrize("is_emptied", [True, False])
 def test_a_later_key_does_not_outvote_a_cluster_that_was_restored(machines, tmp_path, is_emptied):
     *pair, third = COORDINATORS

@@ -133,6 +133,7 @@ leader::Records Election::standing_of_records() const {
 void Election::step_down() {
   peers_.set(&Greeting::leading, false);
   peers_.set(&Greeting::refuted, std::nullopt);
+  peers_.set(&Greeting::workers_up, 0);
   const std::lock_guard lock(mutex_);
   if (!leadership_) return;
   leadership_->end();
@@ -200,6 +201,8 @@ void Election::poll(const Leadership::SendBulletin& send_bulletin) {
     peers_.set(&Greeting::loading, !serving);
     peers_.set(&Greeting::listening, serving && serving->view(std::mem_fn(&Leader::is_listening)));
     peers_.set(&Greeting::refuted, refuted);
+    if (serving)
+      peers_.set(&Greeting::workers_up, serving->view(std::mem_fn(&Leader::count_workers_up)));
   } catch (const HeadDamaged&) {
     on_damaged_head();
   } catch (const Unavailable& error) {

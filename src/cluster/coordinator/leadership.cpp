@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/coordinator/store/forks.hpp"
+
 namespace millrace::coordinator {
 namespace {
 
@@ -11,6 +13,7 @@ constexpr double kPulseSeconds = 0.3;
 constexpr double kDoubtSeconds = 1.5;
 // Workers that are up call sooner than this.
 constexpr double kCallingSeconds = 1.5;
+constexpr double kNotingSeconds = 3;
 // Long enough for etcd to elect a leader of its own, on slow disks.
 constexpr Seconds kCommitPatience(7);
 // Nobody else could do better.
@@ -203,7 +206,21 @@ std::optional<std::string> Leadership::await_workers() const {
       if (auto reason = view(std::mem_fn(&Leader::missing_witnesses))) return reason;
     std::this_thread::sleep_for(Seconds(0.01));
   }
+  if (!has_awaited_restores_ && is_vouched_for()) await_noted_restores();
   return std::nullopt;
+}
+
+// Until the disks say that workers have vouched for a restore, a coordinator that missed it would
+// prevail, and undo what had been shown. A sick disk holds up only the first requests.
+void Leadership::await_noted_restores() const {
+  const double deadline = monotonic_seconds() + kNotingSeconds * term_.slowness();
+  const auto has_yet_to_note = [own = peers_.own()](const auto& each) {
+    return own.shares_a_quorum_with(each.second) && awaits_vouching(each.second.disk, each.first);
+  };
+  while (std::ranges::any_of(peers_.answering_and_own(), has_yet_to_note) &&
+         monotonic_seconds() < deadline)
+    std::this_thread::sleep_for(Seconds(0.01));
+  has_awaited_restores_ = true;
 }
 
 bool Leadership::is_vouched_for() const {

@@ -81,6 +81,7 @@ class Leadership {
   Seconds decide();
   Seconds commit();
   void await_most_disks();
+  void await_noted_restores() const;
   void load();
 
   const Site& site_;
@@ -94,6 +95,7 @@ class Leadership {
   std::atomic<bool> started_ = false;  // both threads exist
   std::atomic<bool> loaded_ = false;
   std::atomic<bool> has_warned_ = false;
+  mutable std::atomic<bool> has_awaited_restores_ = false;
   std::atomic<Index> commits_ = 0;
   std::atomic<double> commit_seconds_ = 0;
   std::atomic<double> backlog_ = 0;

@@ -487,6 +487,11 @@ std::optional<Namesake> Leader::namesake(const WorkerInfo& info) const {
                   is_timed ? std::optional(cluster.now - holder->heard_at) : std::nullopt};
 }
 
+Index Leader::count_workers_up() const {
+  return std::ranges::count_if(state_->cluster.workers,
+                               [](const auto& entry) { return !entry.second.record.down; });
+}
+
 Directory Leader::unheard() const {
   Directory directory;
   for (const auto& [name, worker] : state_->cluster.workers)

@@ -4,12 +4,16 @@
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
+#include <thread>
+
 #include "coordinator/test_cluster.hpp"
 
 namespace millrace::coordinator {
 namespace {
 
-void expect_a_copy_to_be_known(bool is_in_place) {
+using namespace std::chrono_literals;
+
+void expect_a_copy_to_be_known(bool is_in_place, std::chrono::seconds age) {
   const TemporaryFolder folder, copy;
   const Site site{.data_folder = folder.path()}, restored{.data_folder = copy.path()};
   const Path file = folder.path() / "disk.json";
@@ -19,18 +23,21 @@ void expect_a_copy_to_be_known(bool is_in_place) {
     GTEST_SKIP() << "this file system keeps no times of birth";
   EXPECT_FALSE(is_a_copy(restored, read_disk_record(site).value()));
 
-  // As `cp -a` does, a second later.
+  // As `cp -a` does, and as if it were that much later still.
+  std::this_thread::sleep_for(30ms);
   std::filesystem::copy_file(file, copy.path() / "disk.json");
-  std::filesystem::last_write_time(
-      copy.path() / "disk.json", std::filesystem::last_write_time(file) - std::chrono::seconds(1));
+  std::filesystem::last_write_time(copy.path() / "disk.json",
+                                   std::filesystem::last_write_time(file) - age);
   EXPECT_TRUE(is_a_copy(restored, read_disk_record(restored).value()));
   write_disk_record(restored, read_disk_record(restored).value());
   EXPECT_TRUE(is_a_copy(restored, read_disk_record(restored).value()));
 }
 
-TEST(Disk, ACopyOfAFolderThatHasNoStampIsKnownAndStaysSo) { expect_a_copy_to_be_known(false); }
+TEST(Disk, ACopyOfAFolderThatHasNoStampIsKnownAndStaysSo) { expect_a_copy_to_be_known(false, 1s); }
 
-TEST(Disk, SoIsOneThatIsPutBackBesideItsStamp) { expect_a_copy_to_be_known(true); }
+TEST(Disk, SoIsOneThatIsMadeAtOnce) { expect_a_copy_to_be_known(false, 0s); }
+
+TEST(Disk, SoIsOneThatIsPutBackBesideItsStamp) { expect_a_copy_to_be_known(true, 1s); }
 
 TEST(Disk, OfTwoNewerDisksThatAreNoMajorityTheLatestPrevails) {
   const DiskRecord lagging{.age = 50, .vouched_age = 50, .witnessed_vouched = {{"b", 10}}};

@@ -50,7 +50,8 @@ void change_user_once(const Call& call, const std::string& change, bool revokes,
 // fetch the records again is not yet up, unless none has better ones. Earlier releases do not check
 // theirs.
 bool is_up(const Call& call, const Greeting& greeting) {
-  if (!greeting.ready) return false;
+  // One that was frozen during a restore still says that it is ready, in its old circle.
+  if (!greeting.ready || greeting.circle != call.peers.own().circle) return false;
   if (call.site.alone() || greeting.store_format < kStoreFormat) return true;
   if (!greeting.is_damaged()) return greeting.has_sound_entries.has_value();
   return call.peers.own().is_damaged() &&

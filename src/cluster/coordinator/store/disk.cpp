@@ -60,10 +60,11 @@ Index stamp_of(const Path& file) { return times_of(file).changed; }
 // Only copying can bring that about. The contents name the birth of the file that they were written
 // to. An earlier release's do not, and are dated only if the copy has kept the file's times.
 bool is_younger_than_its_contents(const Path& file, Index named_birth) {
-  constexpr Index kSkew = 500'000'000;  // a file server may take its times from different clocks
+  constexpr Index kSkew = 500'000'000;     // a file server may take its times from different clocks
+  constexpr Index kRounding = 10'000'000;  // but a file has only one birth
   const FileTimes times = times_of(file);
   return times.written + kSkew < times.born ||
-         (named_birth != 0 && named_birth + kSkew < times.born);
+         (named_birth != 0 && named_birth + kRounding < times.born);
 }
 
 void write_next_record(const Site& site, const DiskRecord& record) {

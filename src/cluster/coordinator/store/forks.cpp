@@ -55,6 +55,12 @@ void vouch_for_restore(DiskRecord& record, const std::string& name) {
     if (restore.name == name) restore.is_vouched_for = true;
 }
 
+bool awaits_vouching(const DiskRecord& record, const std::string& name) {
+  return std::ranges::any_of(record.restores, [&](const auto& each) {
+    return each.second.name == name && !each.second.is_vouched_for;
+  });
+}
+
 // It takes back no note of its own that it dropped with its records, or it would vouch for that.
 void meet_restores(DiskRecord& record, const std::string& name, const DiskRecord& other,
                    bool share_a_quorum) {

@@ -13,6 +13,7 @@ namespace millrace::coordinator {
 // For the copy of that coordinator's folder, once its spell has begun.
 void note_restore(DiskRecord& record, const std::string& name);
 void vouch_for_restore(DiskRecord& record, const std::string& name);
+bool awaits_vouching(const DiskRecord& record, const std::string& name);
 
 // Before it witnesses the other's age. It takes all the notes if they `share_a_quorum`.
 void meet_restores(DiskRecord& record, const std::string& name, const DiskRecord& other,

@@ -34,7 +34,8 @@ MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, w
               has_damaged_head, has_sound_entries, lack_of_room, backlog, listening, process,
               reached, plea, free_disk_bytes, descriptor_limit, key_stage, key_cluster,
               key_leaves_out, has_wrong_key, write_failure, has_moved, log_end, linked_workers,
-              key_name, dropped_keys, circle, name, sees_key_in_use, announcing, announced)
+              key_name, dropped_keys, circle, name, sees_key_in_use, announcing, announced,
+              workers_up)
 
 bool Greeting::is_much_faster_than(const Greeting& other) const {
   return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&
@@ -271,13 +272,13 @@ void Peers::grow_older() {
   record.age = std::max({record.age, age_witnessed(), witnesses_.age()}) + 1;
   record.joining = false;
   if (self.ready && !self.unvouched && !record.doubted) record.vouched_age = record.age;
-  Index workers = self.workers;
+  Index workers = self.workers_up;
   for (const auto& [name, greeting] : answering()) {
     meet_restores(record, site_.own.name, greeting.disk, self.shares_a_quorum_with(greeting));
     record.witnessed[name] = std::max(record.witnessed[name], greeting.disk.age);
     Index& vouched = record.witnessed_vouched[name];
     if (self.shares_a_quorum_with(greeting)) vouched = std::max(vouched, greeting.disk.vouched_age);
-    workers = std::max(workers, greeting.workers);
+    workers = std::max(workers, greeting.workers_up);
   }
   if (workers > 0) record.workers = workers;
   store(std::move(record));

@@ -32,7 +32,8 @@ struct Greeting {
   bool ready = false;                   // its etcd member has caught up and has a quorum
   bool leading = false;                 // or about to
   bool sole_survivor = false;           // the administrator says that the other disks are gone
-  Index workers = 0;                    // that have sent it heartbeats lately
+  Index workers = 0;                    // about how many have sent it heartbeats lately
+  Index workers_up = 0;                 // exactly, by its records, while it leads
   std::optional<Index> linked_workers;  // that have a link to it, if only to stand by
   double write_seconds = 0;             // the least that its last few durable writes took
   DiskRecord disk;
