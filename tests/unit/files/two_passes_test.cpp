@@ -9,7 +9,8 @@
 namespace millrace {
 namespace {
 
-// Whatever is named in `struck` comes wrong once, after every checksum on the way has passed.
+// Whatever is named in `struck` comes wrong when its count of `reads` is 0, after every checksum on
+// the way has passed.
 class StruckOnce : public JobResults, ArraySource {
  public:
   StruckOnce() {
@@ -37,12 +38,13 @@ class StruckOnce : public JobResults, ArraySource {
   }
 
   std::string struck;
+  std::map<std::string, Index> reads;
   std::map<std::string, std::string> first_of_each_kind;
 
  private:
   bool strikes(std::string_view name) {
     first_of_each_kind.emplace(name.substr(0, name.find_first_of("0123456789")), name);
-    return name == struck && !std::exchange(struck, "").empty();
+    return reads[std::string(name)]++ == 0 && name == struck;
   }
   void read(std::string_view name, const View& into) override {
     save_.arrays->read(name, into);
@@ -78,13 +80,11 @@ TEST(WrongBitsInAnExport, NeverReachTheRowsTheStatisticsAnAverageOrTheReport) {
   write();
   const auto right = numbers_in(folder.path());
   ASSERT_TRUE(right.contains(folder.path() / "averages_1.h5"));
+  const auto reads_in_both_passes = job.reads;
   for (const auto& [kind, name] : std::map(job.first_of_each_kind)) {
     job.struck = name;
-    try {
-      write();
-    } catch (const WrongBits& found) {
-      EXPECT_EQ(job.struck, "") << found.what();
-    }
+    job.reads[name] = -reads_in_both_passes.at(name) / 2;  // so that the trial is spared
+    EXPECT_THROW(write(), WrongBits) << name;
     EXPECT_TRUE(numbers_in(folder.path()) == right) << name;
   }
 }
