@@ -17,9 +17,12 @@ struct Fence {
   Index crests;
   // The ground falls from each this many times as steeply as it does a cell further on.
   double sharpness;
+  double least_drop = 0;  // over the map's range
 };
+// A lower post or short row may be the tip of a hump that a level floor has cut off.
+constexpr double kLeastShortDrop = 0.2;
 constexpr Fence kBluntest{16, 1.1};  // a ridge with straight sides has 1
-constexpr std::array kFences{Fence{3, 20}, Fence{8, 4}, kBluntest};
+constexpr std::array kFences{Fence{3, 20, kLeastShortDrop}, Fence{8, 4}, kBluntest};
 
 // A map, by cells along a fence and across it.
 class Crests {
@@ -42,7 +45,9 @@ class Crests {
         const Index across = across_.begin + n;
         const Index longest =
             std::max({before[wrap(n - 1, period)], before[n], before[wrap(n + 1, period)]});
-        rows[n] = is_thin(along, across, fence.sharpness) ? longest + 1 : 0;
+        const bool counts =
+            drops_by(along, across, fence.least_drop) && is_thin(along, across, fence.sharpness);
+        rows[n] = counts ? longest + 1 : 0;
         if (rows[n] == fence.crests) refuse(along, across);
       }
       std::swap(rows, before);
@@ -50,13 +55,10 @@ class Crests {
   }
 
   void require_no_post() const {
-    // Of the map's range. A lower one may be the tip of a hump that a level floor has cut off.
-    constexpr double kLowestPost = 0.2;
     for (Index along = along_.begin; along < along_.end; ++along)
       for (Index across = across_.begin; across < across_.end; ++across)
-        if (drop(along, across) > kLowestPost * (map_.greatest() - map_.least()) &&
-            stands_free(along, across, -1) && stands_free(along, across, 1) &&
-            is_on_smooth_ground(along, across))
+        if (drops_by(along, across, kLeastShortDrop) && stands_free(along, across, -1) &&
+            stands_free(along, across, 1) && is_on_smooth_ground(along, across))
           refuse(along, across);
   }
 
@@ -69,6 +71,10 @@ class Crests {
   double drop(Index along, Index across, Index cells = 1) const {
     return height(along, across) -
            std::max(height(along, across - cells), height(along, across + cells));
+  }
+
+  bool drops_by(Index along, Index across, double share_of_range) const {
+    return drop(along, across) > share_of_range * (map_.greatest() - map_.least());
   }
 
   // The flow misses half of a crest's drop. One of less than a cell's height does not count.

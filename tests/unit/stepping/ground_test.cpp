@@ -336,6 +336,14 @@ TEST(Ground, TheCornerOrTheTipOfAThickBodyIsNoPost) {
       [](double k, double i) { return std::max(0.0, 0.6 - 0.2 * std::hypot(k - 5, i - 5)); }));
 }
 
+TEST(Ground, AHumpThatJustBreaksALevelFloorIsNoFence) {
+  EXPECT_NO_THROW(check_ground([](double k, double i) {
+    const double hill = 0.8 - 0.03 * (std::pow(k - 5, 2) + std::pow(i - 17, 2));
+    const double hump = 0.12 - 0.005 * std::pow(k - 5, 2) - 0.15 * std::pow(i - 5, 2);
+    return std::max({0.0, hill, hump});
+  }));
+}
+
 TEST(Ground, RandomRoughnessIsAcceptedAndStaysBilinear) {
   for (unsigned seed = 0; seed < 50; ++seed) {
     std::mt19937 random(seed);
