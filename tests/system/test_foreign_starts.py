@@ -399,6 +399,18 @@ def test_a_field_in_a_slow_frame_is_refused(start, tmp_path, name, frame, cells)
     assert not frame or f"the mean of {name} misses the walls' velocity" in said
 
 
+@pytest.mark.parametrize("seed, frame", [(12, 0.0), (24, 0.0), (12, 0.3)])
+def test_white_noise_is_no_moving_frame_and_hides_none(start, tmp_path, seed, frame):
+    faces = np.tanh(2.0 * np.linspace(-1, 1, 65)) / np.tanh(2.0)
+    mean = 1.5 * (1 - ((faces[1:] + faces[:-1]) / 2)**2)
+    u, w = 0.05 * np.random.default_rng(seed).normal(size=(2, 64, 16, 16))
+    write_field(tmp_path / "start",
+                {"u": mean[:, None, None] + u, "v": np.zeros((65, 16, 16)), "w": w - frame})
+    said = start(2 if frame else 0, flow={"re_bulk": 2800},
+                 grid={"size": [3.0, 2.0, 1.5], "cells": [16, 64, 16], "stretch": 2.0})
+    assert not frame or "the mean of w misses the walls' velocity" in said
+
+
 @pytest.mark.parametrize("frame", [0.05, -0.05, 0.005, 0.0])
 def test_a_frame_that_is_slower_than_the_cross_flow_is_refused(start, tmp_path, frame):
     faces = np.tanh(1.5 * np.linspace(-1, 1, 33)) / np.tanh(1.5)

@@ -137,8 +137,8 @@ bool steepens_to_wall(const Grid& grid, const std::array<double, 3>& slips) {
   return slope(1) / slope(0) < kBent && exponent(1) > 0 && exponent(1) < kMostRise * exponent(0);
 }
 
-// What polynomials of many degrees agree that the slips lead to at the wall, or else 0. Noise does
-// not let them agree.
+// What polynomials of many degrees agree that the slips lead to at the wall, or else 0. Noise
+// seldom lets them agree.
 double sure_slip(const Grid& grid, const auto& slip) {
   constexpr Index kMostPlanes = 7;
   if (grid.ny() < kMostPlanes || steepens_to_wall(grid, {slip(0), slip(1), slip(2)})) return 0;
@@ -217,12 +217,16 @@ Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> 
       cause, in_input ? "" : ", or add its run's input.nml, whose ng must be the field's");
 }
 
-void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, const Case& settings) {
+void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, InPlane noise,
+                            const Case& settings) {
+  constexpr double kMissOverNoise =
+      10;  // a parabola to the wall makes the noise 2.3 times as large
   if (settings.initial.scale == 1.0 || settings.flow.viscosity == 0) return;
   const double scale = settings.initial.scale.value_or(1);
   const ShownWalls along_x = shown_walls(grid, mean, settings);
   const auto refuse_if = [&](bool is_shown, int axis, double offset, double least = kLargestMiss) {
     if (is_shown && std::abs(offset) > along_x.tolerance * (least / kLargestMiss) &&
+        std::abs(offset) > kMissOverNoise * noise.at(axis) &&
         std::abs(offset) <= kFastestFrame * range_of(grid, mean) &&
         !predates_sliding(grid, mean, axis, offset, settings))
       fail(

@@ -23,8 +23,9 @@ Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> 
                const Case& settings);
 
 // For any program's field, once a known frame is taken out. Throws if it still shows one, along x
-// or z.
-void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, const Case& settings);
+// or z. `noise` is the standard error of the means beside a wall.
+void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, InPlane noise,
+                            const Case& settings);
 
 // Whether the field and its mirror image are different starts for the case.
 bool has_a_hand(const Grid& grid, const MeanOfPlane& mean, const Case& settings);

@@ -85,7 +85,7 @@ class CheckedField : public ArraySource {
         require_fit_to_walls_and_wind(survey, settings_);
         if (found_.grid.y_faces.back() == 0) require_lid(survey, settings_);
         const auto mean = [&](Index j) { return InPlane{survey.mean_u[j], survey.mean_w[j]}; };
-        require_frame_of_walls(found_.grid, mean, settings_);
+        require_frame_of_walls(found_.grid, mean, survey.noise_of_means, settings_);
       }
       for (const ScalarSettings& scalar : settings_.scalars)
         if (std::ranges::count(found_.scalars, scalar.array_name()) > 0)

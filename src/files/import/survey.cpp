@@ -106,6 +106,14 @@ struct Layer {
 
 Plane sum_of(const std::array<Plane, 3>& terms) { return terms[0] + terms[1] + terms[2]; }
 
+// From the differences between neighbours, to which long eddies add little.
+double noise_of_mean(const Plane& values) {
+  const Index pairs = values.cols() - 1;
+  if (pairs == 0) return 0;
+  const double variance = (values.rightCols(pairs) - values.leftCols(pairs)).square().mean() / 2;
+  return std::sqrt(variance / static_cast<double>(values.size()));
+}
+
 void read_plane(ArraySource& velocity, const char* name, Index j, Plane& into) {
   velocity.read(name, View::packed(into.data(), {{j, j + 1}, {0, into.rows()}, {0, into.cols()}}));
 }
@@ -142,6 +150,7 @@ Survey survey_of(const Grid& grid, ArraySource& velocity) {
 
     survey.mean_u.push_back(layer.u.mean());
     survey.mean_w.push_back(layer.w.mean());
+    if (j == 0) survey.noise_of_means = {noise_of_mean(layer.u), noise_of_mean(layer.w)};
     survey.bulk_velocity += survey.mean_u.back() * grid.dy(j);
     survey.rms_u += layer.u.square().mean() * grid.dy(j);
     if (j > 0 && j + 1 < ny)

@@ -18,6 +18,8 @@ struct Survey {
   };
 
   std::vector<double> mean_u, mean_w;  // at each height
+  // The standard errors of the lowest plane's means, as if all that varies along x were noise.
+  std::array<double, 2> noise_of_means{};
   double bulk_velocity = 0;
   double rms_u = 0;      // about zero
   double rms_speed = 0;  // along the walls
