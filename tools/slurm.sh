@@ -210,7 +210,11 @@ has_workers() { (($(millrace nodes --json | grep -cE '^    "state": "(idle|busy|
 
 has_had() { read -rt 0 -u "$1"; }
 
-is_alive() { kill -0 "$1" 2> /dev/null; }
+# Of a child of this shell. The id of one that has ended may by now be another process's.
+is_alive() {
+  local stat
+  read -r stat 2> /dev/null < "/proc/$1/stat" && [[ ${stat##*) } == ?" $BASHPID "* ]]
+}
 
 # Under --no-kill a job stays RUNNING on its other nodes when the one that runs its script has failed.
 has_lost_its_script() {
@@ -423,7 +427,7 @@ stop_cluster() {
   trap - EXIT
   if ((!has_unpacked_save)) && have_nodes_had_notice && is_slurm_ending_it; then release_saves; fi
   on_living_nodes "$self" end_processes "$data"
-  { jobs -p | xargs -r kill -KILL || true; wait || true; } 2> /dev/null
+  { jobs -pr | xargs -r kill -KILL || true; wait || true; } 2> /dev/null
   if ((has_unpacked_save)); then
     say "no pack has the last save, so it is left in $data on $nodelist." \
       "An allocation of those nodes goes on from it, unless you remove $left"
@@ -592,7 +596,7 @@ export_all() {
     while is_alive "$exporter" && ! has_had "$time_notice"; do sleep 0.2; done
     end=$(SLURM_TIME_FORMAT=%s squeue --noheader --jobs="$task" --format=%e) && [[ $end =~ ^[0-9]+$ ]] || end=0
     while is_alive "$exporter" && (($(date +%s) < end - 60)); do sleep 0.2; done
-    if kill -KILL "$exporter" 2> /dev/null; then
+    if is_alive "$exporter" && kill -KILL "$exporter" 2> /dev/null; then
       status=124
       on_nodes=(timeout --signal=KILL 15 "${on_nodes[@]}")  # a hung node must not cost the requeue
       return
@@ -657,7 +661,7 @@ trap 'has_had "$end_notice" || echo >&"$end_notice"' TERM
   (run_allocation)
 ) &
 allocation=$!
-while is_alive "$allocation"; do wait "$allocation" || true; done
+while kill -0 "$allocation" 2> /dev/null; do wait "$allocation" || true; done
 trap '' TERM USR1
 read -rt 1 -u "$exit_status" status || status=1
 exit "$status"

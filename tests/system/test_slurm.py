@@ -39,7 +39,7 @@ for node in $nodes; do
   [[ $2 != worker ]] || own=(--name "node-${node#*:}" --threads 1)
   "${@/#$TMPDIR/$TMPDIR/$node}" "${own[@]}" &
 done
-trap 'kill $(jobs -p); wait' TERM
+trap 'kill $(jobs -pr); wait' TERM
 wait""",
     "setsid": 'exec "${@:2}"',  # so that a test can signal all that the script has started
     "scontrol": """
@@ -225,6 +225,41 @@ def test_a_pack_that_fails_replaces_none_and_the_saves_stay(allocation, case, tm
     assert "no pack has the last save" in (tmp_path / "log").read_text()
 
 
+# In a namespace of its own, it gives the id of one of the script's timers to another process.
+AMID_OTHERS = """
+bash "$STATE/batch.sh" "$@" &
+script=$!
+while sleep 0.05; do
+  timer=$(tail -n 2 "$STATE/timers" | head -n 1)
+  [[ ! -e /proc/$timer ]] || continue
+  echo $((timer - 1)) > /proc/sys/kernel/ns_last_pid
+  sleep inf &
+  (($! != timer)) || break
+  kill -KILL $!
+done
+until [[ -e $2/pack ]]; do sleep 0.1; done
+kill -TERM $script
+wait $script
+kill -TERM $timer
+wait $timer
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can choose a process's id")
+def test_it_kills_no_stranger_that_has_the_id_of_a_child_that_has_ended(allocation, case, tmp_path):
+    (tmp_path / "timers").touch()
+    sleep = tmp_path / "bin" / "sleep"
+    sleep.write_text('#!/bin/bash\n[[ $1 != 1s ]] || echo $$ >> "$STATE/timers"\n'
+                     f'exec {shutil.which("sleep")} "$@"\n')
+    sleep.chmod(0o755)
+    (tmp_path / "amid.sh").write_text(AMID_OTHERS)
+    (tmp_path / "script.sh").rename(tmp_path / "batch.sh")
+    (tmp_path / "script.sh").write_text('exec unshare -pf --mount-proc bash "$STATE/amid.sh" "$@"')
+    path = case(time={"steps": 10**8}, checkpoint={"every_steps": 20})
+    assert status_of(allocation(path, tmp_path / "out", "1s")) == 128 + signal.SIGTERM
+    assert (tmp_path / "requests").read_text() == "requeue 7\n"
+
+
 def test_a_part_that_waits_is_ended_once_another_has_failed(allocation, case, tmp_path):
     for name in "full", "stuck":
         (tmp_path / name).touch()
@@ -286,7 +321,7 @@ def test_saves_outlast_an_allocation_that_slurm_ends_at_any_of_its_steps(
         last_step += 1
         script = allocation(case(), out, LAST_STEP=str(last_step))
         assert status_of(script) != 0
-        process_groups.kill([script.pid])
+        process_groups.kill(groups_with(f"STATE={tmp_path}"))
         (tmp_path / "ending").unlink()
     assert last_step > 4
     assert end_with_a_notice(allocation(case(), out), out, f"cluster-7.{last_step + 1}") >= step
