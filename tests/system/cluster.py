@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 import process_groups
+from node_ends import NODE_ENDS
 
 ROOT = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("MILLRACE", ROOT / "build" / "millrace")).resolve()
@@ -177,6 +178,9 @@ class Cluster:
         """up(workers=4, coordinators=1) makes it; up() starts whichever nodes are down."""
         words = [word for name, value in options.items() for word in (f"--{name}", value)]
         millrace("cluster", "up", "--dir", self.folder, *words)
+        NODE_ENDS.watch(self.folder, [
+            (line.split("\0")[5], group) for group, line in living_processes()
+            if line.endswith(f"\0{self.folder}") and "\0--data\0nodes/" in line])
         return self
 
     def down(self):

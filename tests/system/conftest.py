@@ -10,7 +10,17 @@ import pytest
 from builds import with_sick_disks, write_other_build
 from cluster import BINARY, ROOT, Cluster, millrace, write_case
 from foreign_fields import HEATED, final_field, read
+from node_ends import NODE_ENDS
 from test_starts import ONE_STEP
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport():
+    report = (yield).get_result()
+    if report.failed and (ends := NODE_ENDS.report()):
+        report.sections.append(("Nodes", ends))
+    if report.when == "teardown":
+        NODE_ENDS.forget()
 
 
 @pytest.fixture(autouse=True)
