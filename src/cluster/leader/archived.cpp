@@ -55,7 +55,7 @@ bool ArchivedSince::settle(Cluster& cluster, const Receipt& receipt) const {
       continue;
     }
     stop_keeping(cluster, id);
-    tell(cluster, *job, "save",
+    tell(cluster, *job, "data",
          fmt::format("The workers have deleted its {} step {} since the records were copied, as "
                      "after `archive`.",
                      are_snapshots ? "snapshot at" : "planes and probes before", id.step));

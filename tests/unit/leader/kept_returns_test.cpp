@@ -120,6 +120,22 @@ TEST_F(KeptCopies, OutputThatWasLostBeforeItWasCopiedIsNotSoughtThere) {
   await_copy_of(700);
 }
 
+TEST_F(KeptCopies, RoutineEventsCrowdNoNoticeOfALossOrARepairOutOfTheLog) {
+  finish_while_the_target_is_down();
+  replace_all_disks();
+  target_.denies_until = 0;
+  world_.run_for(1500);
+  expect_whole();
+  const Index end = saved() + 100;
+  ASSERT_EQ(world_.ask("extend", job_, {{"steps", end}}).status, 200);
+  world_.run_until([&] { return saved() == end; }, 200);
+  const std::string log = world_.leader().logs(job_)->at("events").dump();
+  for (const char* notice :
+       {"submitted by", "trouble with its kept copy", "so it is computed again",
+        "has been made again", "has been joined again"})
+    EXPECT_THAT(log, testing::HasSubstr(notice));
+}
+
 TEST_F(KeptCopies, RecordsThatAnEarlierReleaseJoinedAreComputedAgain) {
   finish_while_the_target_is_down();
   for (const DatasetId& id : world_.store.kept) {

@@ -253,9 +253,9 @@ void commit(Cluster& cluster, Job& job, const RunningCopy& copy, const Json& rep
   made.date = cluster.date;
   const auto damaged = report.value("damaged", std::map<std::string, std::string>());
   for (const auto& [index, what] : damaged)
-    tell(cluster, job, "save", "its kept copy was damaged, and has been replaced: " + what);
+    tell(cluster, job, "data", "its kept copy was damaged, and has been replaced: " + what);
   if (const std::string what = report.value("mended", ""); !what.empty())
-    tell(cluster, job, "save", "its kept copy was damaged, and has been mended: " + what);
+    tell(cluster, job, "data", "its kept copy was damaged, and has been mended: " + what);
   std::erase_if(record.generations, [&](const Generation& each) {
     const bool is_mended = each.place == made.place && mends(copy.task(), each.save);
     return damaged.contains(each.index) ||
@@ -361,7 +361,7 @@ Json take_copy_report(Cluster& cluster, Job& job, const Json& report) {
   end_copy(cluster, job.id);
   KeptRecord& record = job.progress().kept;
   if (report.value("is_taken", false)) {
-    tell(cluster, job, "save",
+    tell(cluster, job, "data",
          fmt::format("{} has later copies that these records do not know, so it is left as it is",
                      std::exchange(record.place, "")));
     cluster.touch(job.id);

@@ -210,7 +210,7 @@ void take_fetch_report(Cluster& cluster, const DatasetId& id, const Json& report
         made->holds[kHold] = cluster.now + kHoldSeconds;
     }
     if (id.kind == DatasetKind::save)
-      tell(cluster, job, "save", fmt::format("step {} has been fetched from {}", id.step, place));
+      tell(cluster, job, "data", fmt::format("step {} has been fetched from {}", id.step, place));
   }
   end_fetch(cluster, id);
 }

@@ -95,7 +95,7 @@ bool is_assigned(const Job& rebuild, const Job& job, const Plan& plan) {
 }
 
 Job& start_rebuild(Cluster& cluster, Job& job, Plan plan) {
-  tell(cluster, job, "save",
+  tell(cluster, job, "data",
        fmt::format("what was saved up to step {} cannot all be made whole, so it is computed again "
                    "from {}",
                    job.progress().saved(), name_of(plan.source)));
@@ -121,7 +121,7 @@ void note_failure(Cluster& cluster, Job& job, Job& rebuild) {
   if (!rebuild.has_let_go()) return;
   job.progress().failed_rebuilds.push_back(rebuild.spec().rebuild->author.arithmetic);
   cluster.touch(job.id);
-  tell(cluster, rebuild, "save", "it has failed: " + rebuild.life().reason());
+  tell(cluster, rebuild, "data", "it has failed: " + rebuild.life().reason());
   end_rebuild(cluster, rebuild);
 }
 
@@ -324,7 +324,7 @@ void take_rebuilt(Cluster& cluster, Job& rebuild, std::vector<DatasetRecord> mad
       return halt(cluster, rebuild, Phase::failed, id.text() + " came out with other contents");
     take_new_copies(cluster, *lost, *twin);
     rebuild.new_datasets.push_back(id);
-    tell(cluster, rebuild, "save", fmt::format("{} has been made again", id.text()));
+    tell(cluster, rebuild, "remade", fmt::format("{} has been made again", id.text()));
     if (id.kind == DatasetKind::save) save = id;
   }
   if (save.job == rebuild.id) {

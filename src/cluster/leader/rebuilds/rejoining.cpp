@@ -62,7 +62,7 @@ void write_shards(Cluster& cluster, Job& rebuild, Dataset& joined,
   if (const std::optional<DatasetRecord> made = take_if_made(cluster, *work.rewrite)) {
     take_new_copies(cluster, joined, *made);
     cluster.touch(joined.id());
-    tell(cluster, rebuild, "save", fmt::format("{} has been joined again", joined.id().text()));
+    tell(cluster, rebuild, "data", fmt::format("{} has been joined again", joined.id().text()));
   } else if (begin_shards(cluster, rebuild, *work.rewrite, contents)) {
     return;
   } else if (++work.tries % kMostTries == 0) {

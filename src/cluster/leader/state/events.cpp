@@ -6,10 +6,15 @@ namespace millrace::leader {
 namespace {
 
 constexpr Index kMostEvents = 300;
-// Among them, or they would crowd out the rest.
-constexpr Index kMostSaves = 20;
-constexpr Index kMostOfMachines = 150;
 constexpr std::size_t kLongestText = 1000;
+
+// Or they would crowd out the rest. The first three may come with every save, so a notice of a loss
+// or a repair is of the kind "data".
+Index most_of(std::string_view kind) {
+  if (kind == "save" || kind == "rebuild" || kind == "remade") return 20;
+  if (kind == "data") return 60;
+  return kind == "machine" ? 150 : kMostEvents;
+}
 
 Event event_of(const Cluster& cluster, Step step, std::string kind, std::string_view text) {
   return {cluster.date, step, std::move(kind), std::string(text.substr(0, kLongestText))};
@@ -17,10 +22,7 @@ Event event_of(const Cluster& cluster, Step step, std::string kind, std::string_
 
 void add(std::vector<Event>& events, Event event) {
   const std::string& kind = event.kind;
-  const Index most = kind == "save"      ? kMostSaves
-                     : kind == "machine" ? kMostOfMachines
-                                         : kMostEvents;
-  if (std::ranges::count(events, kind, &Event::kind) >= most)
+  if (std::ranges::count(events, kind, &Event::kind) >= most_of(kind))
     events.erase(std::ranges::find(events, kind, &Event::kind));
   if (std::ssize(events) >= kMostEvents) events.erase(events.begin());
   events.push_back(std::move(event));
@@ -78,7 +80,7 @@ std::vector<Event> with_changes(std::vector<Event> events, const std::vector<Eve
 void tell_changes(Cluster& cluster, Job& job, const std::vector<Event>& changes) {
   for (Event change : changes) {
     if (job.is_rebuild()) {
-      if (change.kind == "attempt") tell(cluster, job, change.kind, change.text);
+      if (change.kind == "attempt") tell(cluster, job, "rebuild", change.text);
       continue;
     }
     if (change.kind == "attempt")
