@@ -83,7 +83,9 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
     HelloAnswer answer = answer_hello(frame);
     line->is_welcome = answer.is_welcome;
     if (line->is_welcome) count_as_linked();
-    return line->link->send(std::move(answer.frame));
+    line->link->send(std::move(answer.frame));
+    if (!line->is_welcome) line->link->close();  // what follows its hello cannot be read
+    return;
   }
   if (is_echo(frame)) return count_as_linked();
   const auto summary = unflatten<Summary>(frame);
