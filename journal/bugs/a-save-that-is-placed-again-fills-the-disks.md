@@ -7,7 +7,17 @@
 **Cause.** The last save was written before the last but two had been deleted, so every disk was full for a moment. They reported room one by one, and the save was placed
 on those few, in one code after another. The fragments of each earlier code stay, and filled the disks for good.
 
-**Fix.** None. A leaner code did not help. `choose_storage` waits for disks that are changing only while under four have room. Waiting longer has not
-been tried, and would need a bound for disks that fill and empty with each save.
+A second fault kept that going. An owner reports a refusal until its next try has ended, so a disk that had just said that it had room
+was accused again, and shunned for a minute.
 
-**Test.** None. In the simulation, disks that gained room one by one, or in two groups, did not show it.
+It was taken for a regression, and is none. With a file that fills all 25 disks for 2 to 4 s during a pause, 0.4.0 ended with a save that survived
+0 or 1 workers in two runs of two. So did the code before the fix, with up to 13 codes on the disks.
+
+**Fix.** Where the remaining holders lack room for their fragments and two more saves, a job keeps its placements until the disks have been
+quiet for 5 s. If the fragments alone would not fit, it keeps them for 20 s, which is also the longest wait. A disk that has just changed is not accused.
+
+A leaner code did not help. Deleting the abandoned fragments was not built: a holder cannot tell which placement will commit.
+
+**Test.** `SpareRoom.TightDisksThatAllFillForAMomentGetASaveInOneCode`, `Room.ADiskThatHasRoomAgainIsNotShunnedForWhatItRefused`.
+
+**Cost.** On tight disks, a save that meets a disk which stays full is 5 to 20 s later.

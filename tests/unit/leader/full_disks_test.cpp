@@ -143,6 +143,19 @@ TEST(Room, NearlyFullDisksDoNotStartASaveAgainForEver) {
   EXPECT_EQ(world.status(job)["protection"]["workers"], 3);
 }
 
+// An owner goes on reporting a refusal until its next try has ended.
+TEST(Room, ADiskThatHasRoomAgainIsNotShunnedForWhatItRefused) {
+  World world(4, 1);
+  const JobId job = world.submit(small_case(1, 10));
+  world.run_until([&] { return world.seen[job].step >= 3; }, 30);
+  for (Index number = 1; number < 4; ++number) world.machine(number).full_until = kForEver;
+  world.run_until([&] { return world.machine(1).has_refused; }, 30);
+  for (Index number = 1; number < 4; ++number) world.machine(number).full_until = 0;
+  world.run_until(job, "finished", 30);
+  for (const Json& worker : world.leader().workers())
+    EXPECT_THAT(worker.dump(), Not(HasSubstr("cannot store")));
+}
+
 TEST(Room, DisksThatFillAndEmptyTogetherLeaveNoWeakSave) {
   World world(6, 1);
   const JobId job = world.submit(small_case(1, kEndless, 2));

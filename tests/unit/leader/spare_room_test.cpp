@@ -139,6 +139,36 @@ TEST(SpareRoom, OnTightDisksSavesSurviveSixWorkersInAboutTheRoomThatWasPlanned) 
   }
 }
 
+// The fragments of each code that it tried would stay, in the room that the last one needs.
+TEST(SpareRoom, TightDisksThatAllFillForAMomentGetASaveInOneCode) {
+  for (const double seconds_for_each : {0.05, 0.5}) {
+    WideJob run("aaaaaaaaaabbbbbbbbccccccc", 4, kEndless);
+    World& world = run.world;
+    for (auto& [name, machine] : world.machines.all) leave_room(machine, 1000);
+    world.run_for(2);
+    for (Index n = 0; n < 25; ++n)
+      world.machine(n).full_until = world.now + 3 + seconds_for_each * static_cast<double>(n);
+    world.ask("pause", run.job);
+    world.run_until(run.job, "paused", 30);
+    EXPECT_EQ(world.status(run.job)["attempt"], 1);
+    EXPECT_EQ(world.seen[run.job].saved_step, world.seen[run.job].step);
+    std::set<Index> codes;
+    for (const auto& [node, copy] : world.store.written.at(run.manifest().id))
+      codes.insert(copy.data_fragments);
+    EXPECT_THAT(codes, testing::ElementsAre(0, kWideCode.data)) << seconds_for_each;
+  }
+}
+
+TEST(SpareRoom, ASaveOnTightDisksDoesNotWaitForEverForOneThatStaysFull) {
+  WideJob run(25, 4, kEndless, 5);
+  for (auto& [name, machine] : run.world.machines.all) leave_room(machine, 1000);
+  run.world.machines.all.at(run.manifest().shards[0].placement.holders[10]).full_until = kForEver;
+  run.world.ask("pause", run.job);
+  run.world.run_until(run.job, "paused", 30);
+  EXPECT_EQ(run.world.seen[run.job].saved_step, run.world.seen[run.job].step);
+  EXPECT_EQ(run.protection()["workers"], 6);
+}
+
 TEST(SpareRoom, NoExtendedJobWaitsForRoomThatOnlyASecondRackTakes) {
   WideJob run(12, 4, 10, 6);
   run.stop({11, 12});

@@ -14,6 +14,7 @@ namespace {
 
 // A job is admitted with room for two saves in the wide code, and the widened one takes more.
 constexpr Index kSavesOfAmpleRoom = 3;
+constexpr double kLongestWaitForRoomSeconds = 20;
 
 using Nodes = std::vector<StorageNode>;
 using Placements = std::vector<Placement>;
@@ -96,14 +97,73 @@ Placements place_again(const Cluster& cluster, Job& job, const Nodes& nodes) {
   return is_as_safe(cluster, patched, fresh) ? patched : fresh;
 }
 
+bool refuses_copies(const Cluster& cluster, const Worker& worker) {
+  return worker.up() && !worker.record.drained && !worker.leaving &&
+         (is_full(worker) || worker.unfit_until > cluster.now);
+}
+
+// Whether the present placements would serve again if every worker that is up took copies.
+bool are_only_refused(const Cluster& cluster, const Job& job, const Nodes& nodes) {
+  std::unordered_set<std::string_view> staying;
+  for (const auto& [name, worker] : cluster.workers)
+    if (refuses_copies(cluster, worker)) staying.insert(name);
+  const std::vector<Worker*>& members = job.run->members;
+  if (staying.empty() &&
+      std::ranges::all_of(members, [](const Worker* member) { return member->unreached.empty(); }))
+    return false;
+  for (const StorageNode& node : nodes) staying.insert(node.name);
+  const auto stays = [&](const NodeName& name) { return staying.contains(name); };
+  return std::ranges::equal(
+      job.placements, members, [&](const Placement& placement, const Worker* member) {
+        return placement.owner == member->name() && std::ranges::all_of(placement.holders, stays);
+      });
+}
+
+// Whether the holders that are not full have room for their fragments, and for `more` bytes.
+bool fit(const Cluster& cluster, const Placements& placements, Index shard_bytes, Index more) {
+  std::unordered_map<std::string_view, Index> loads;
+  for (const Placement& placement : placements)
+    for (const NodeName& holder : placement.holders)
+      loads[holder] += shard_bytes / placement.data_fragments;
+  return std::ranges::all_of(loads, [&](const auto& load) {
+    const Worker* const holder = find(cluster.workers, NodeName(load.first));
+    return holder == nullptr || is_full(*holder) || usable_bytes(*holder) >= load.second + more;
+  });
+}
+
+// Fewer holders take more each, and what a save has sent stays when it is placed again. So on tight
+// disks it does not follow holders that fill and empty one by one, but waits for them to settle.
+bool awaits_room(const Cluster& cluster, const Job& job, const Nodes& nodes) {
+  const LiveAttempt& run = *job.run;
+  const double waited = cluster.now - run.awaits_room_since.value_or(cluster.now);
+  if (waited >= kLongestWaitForRoomSeconds || !are_only_refused(cluster, job, nodes)) return false;
+  const Placements fresh = place_on(cluster, job, nodes);
+  const bool may_change_again =
+      cluster.storage_basis.disks_are_changing || waited < kDiskReportSeconds;
+  return fresh != job.placements && !fit(cluster, fresh, run.estimate.state_bytes,
+                                         may_change_again ? 2 * run.estimate.save_disk_bytes : 0);
+}
+
 }  // namespace
 
 void place_saves(Cluster& cluster, Job& job) {
   LiveAttempt& run = *job.run;
   const bool in_flight = !run.saves.empty();
   const Index changes = cluster.storage_changes + cluster.health_changes;
-  if (run.placed_as_of == changes && (!run.patched || in_flight)) return;
+  // There is one wait for each spell of changes.
+  if (!run.awaits_room_until && !cluster.storage_basis.disks_are_changing)
+    run.awaits_room_since.reset();
+  if (run.placed_as_of == changes &&
+      (run.awaits_room_until ? cluster.now < *run.awaits_room_until : !run.patched || in_flight))
+    return;
+  run.placed_as_of = changes;
   const Nodes nodes = holders_for(cluster, job);
+  if (awaits_room(cluster, job, nodes)) {
+    run.awaits_room_since = run.awaits_room_since.value_or(cluster.now);
+    run.awaits_room_until = cluster.now + kHeartbeatSeconds;
+    return;
+  }
+  run.awaits_room_until.reset();
   Placements placements =
       in_flight ? place_again(cluster, job, nodes) : place_on(cluster, job, nodes);
   for (Rank rank; rank.value < std::ssize(job.placements); ++rank) {
@@ -118,7 +178,6 @@ void place_saves(Cluster& cluster, Job& job) {
   }
   if (job.placements != placements) job.kept.spread.reset();
   job.placements = std::move(placements);
-  run.placed_as_of = changes;
   run.patched = in_flight;
 }
 

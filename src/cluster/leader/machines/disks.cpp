@@ -3,11 +3,6 @@
 #include "saving/copy_file.hpp"
 
 namespace millrace::leader {
-namespace {
-
-constexpr double kReportSeconds = 5;  // for every disk to be measured and reported
-
-}  // namespace
 
 Index usable_bytes(const Worker& worker, Index freed) {
   const Index whole = worker.info().disk_bytes;
@@ -26,7 +21,7 @@ bool is_filled_by_copies(const Worker& worker, Index bytes) {
 }
 
 bool has_disk_just_changed(const Cluster& cluster, const Worker& worker) {
-  return cluster.now - worker.disk_changed_at < kReportSeconds;
+  return cluster.now - worker.disk_changed_at < kDiskReportSeconds;
 }
 
 }  // namespace millrace::leader

@@ -5,6 +5,8 @@
 
 namespace millrace::leader {
 
+inline constexpr double kDiskReportSeconds = 5;  // for every disk to be measured and reported
+
 // The room for copies on its disk, if that many bytes were freed.
 Index usable_bytes(const Worker& worker, Index freed = 0);
 // It has no room for a copy, or cannot write one. It gets neither ranks nor fragments.

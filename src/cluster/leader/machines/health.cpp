@@ -221,10 +221,11 @@ void mark_unfit(Cluster& cluster, const NodeName& node, const std::string& why) 
 
 void note_failed_copy(Cluster& cluster, Worker& sender, const NodeName& holder,
                       const std::string& why) {
-  // A full disk speaks for itself, and says when it has room again.
+  // A full disk speaks for itself, and says when it has room again. What it refused until then is
+  // still being reported.
   const Worker* const accused = find(cluster.workers, holder);
   if (accused == nullptr || accused == &sender || is_full(*accused) ||
-      !sender.unreached.insert(holder).second)
+      has_disk_just_changed(cluster, *accused) || !sender.unreached.insert(holder).second)
     return;
   // They return together, or the first could be back before the last had been named.
   sender.unreached_until = cluster.now + kUnfitSeconds;

@@ -105,6 +105,7 @@ void commit(Cluster& cluster, Job& job, Step step) {
   run.save_trouble.clear();
   run.unwritable.reset();
   run.advanced_at = cluster.now;
+  run.awaits_room_since.reset();
   run.patched = true;  // the next is placed by the room that is left
   job.setbacks = job.fruitless = 0;
 
@@ -297,6 +298,7 @@ void watch_saves(Cluster& cluster, Job& job) {
   job.held_up_since = job.held_up_since.value_or(save.since);
   if (lacks_room && is_filled_by_copies(*run.members[rank.value], run.estimate.save_disk_bytes))
     make_room_for_saves(cluster, job);
+  if (!hung && !save.unwritten && run.awaits_room_until) return;
   if (!hung && turns_from_full_disks(cluster, run, save)) return;
   if (required || !run.save_trouble.empty()) name_unwritable(cluster, run, rank, save.since);
   run.save_trouble =

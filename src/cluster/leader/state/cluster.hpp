@@ -146,6 +146,8 @@ struct LiveAttempt {
 
   Index placed_as_of = -1;  // Cluster::storage_changes and health_changes
   bool patched = false;     // the placements are not those that a fresh choice would give
+  std::optional<double> awaits_room_since;  // its placements were first kept for full holders
+  std::optional<double> awaits_room_until;  // while they still are: when to look again
   std::map<Step, PendingSave> saves;
   // The dates of its last two commits. A save that is first heard of began after the older.
   std::array<double, 2> committed{};
