@@ -18,7 +18,8 @@ after one blames nobody.
 
 A removed worker that returned kept its leftovers, since it was no former holder any more. Its first list of datasets now marks it for clearing.
 Making it a former holder again was tried first, but a drain then let go of files that the records knew nothing of (`UnknownFiles`).
-The mark is not stored, so the files stay if the leader changes before they are cleared.
+The mark is not stored, and at first only the leader that listed the worker anew set it, so a change of leader left the files. Now each leader sets it,
+for any dataset of which a worker has files and is neither a holder nor a former one.
 
 **Test.** `Drains.TheyFreeTheRoomOfTheCopiesThatWereMoved`, `Leftovers.*`, and `test_the_copies_that_a_drain_has_replaced_are_deleted`.
 

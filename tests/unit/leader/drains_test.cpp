@@ -215,6 +215,19 @@ TEST_F(Leftovers, TheyGoFromARemovedWorkerThatReturns) {
   EXPECT_TRUE(world.machines.is_whole(save()));
 }
 
+TEST_F(Leftovers, TheyGoFromARemovedWorkerThatReturnsJustBeforeANewLeader) {
+  world.crash(world.machine(0));
+  world.run_for(30);
+  ASSERT_EQ(world.ask("remove", "w0000").status, 200);
+  world.machines.start(world.machine(0));
+  world.run_for(3);
+  ASSERT_GT(count(), 0);
+  world.replace_leader(1);
+  world.run_for(100);
+  EXPECT_EQ(count(), 0);
+  EXPECT_TRUE(world.machines.is_whole(save()));
+}
+
 struct DrainsAndUploads : testing::Test {
   Json store() { return store_slab(world, world.ask("slab_place", upload, {{"slab", 0}}).body); }
 

@@ -101,7 +101,7 @@ bool lose_copies(Cluster& cluster, Dataset& dataset, const NodeName& node) {
 // since.
 void note_unknown_holder(Cluster& cluster, Dataset& dataset, const NodeName& node) {
   if (!dataset.durable || dataset.deleted || dataset.next.era != cluster.era ||
-      dataset.nodes.contains(node))
+      dataset.nodes.contains(node) || dataset.next.copies.is_former_holder(node))
     return;
   dataset.unknown_holders.insert(node);
   dataset.clearing.reset();
@@ -505,7 +505,6 @@ void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inv
   const bool is_first = worker.checked_at == kLongAgo;
   if (cluster.now - worker.checked_at < kInventoryLagSeconds) return;
   worker.checked_at = cluster.now;
-  const bool is_new = std::exchange(worker.is_new, false);
   for (auto& [id, dataset] : cluster.datasets) {
     const bool is_overdue = dataset.durable &&
                             cluster.now - dataset.changed_at >= kInventoryLagSeconds &&
@@ -514,7 +513,7 @@ void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inv
     if (!dataset.deleted && (is_first || is_overdue) && !has_listed(worker, id) &&
         lose_copies(cluster, dataset, worker.name()))
       count_damage(cluster, worker, id, "its files have disappeared");
-    if (is_new && has_listed(worker, id)) note_unknown_holder(cluster, dataset, worker.name());
+    if (is_first && has_listed(worker, id)) note_unknown_holder(cluster, dataset, worker.name());
   }
 }
 

@@ -112,9 +112,7 @@ const Worker* namesake_of(const Cluster& cluster, const WorkerInfo& info) {
 }
 
 Worker& greet(Cluster& cluster, const WorkerInfo& info) {
-  const bool is_new = !cluster.workers.contains(info.name);
   Worker& worker = cluster.workers[info.name];
-  worker.is_new |= is_new;
   if (!worker.heard) note_change(cluster);
   if (worker.record.down || worker.info() != info) {
     // The doubt runs from its return, or a machine that flaps slowly would never be doubted.

@@ -64,7 +64,6 @@ struct Worker {
   std::vector<DatasetId> inventory;  // sorted
   std::vector<DatasetId> unlisted;   // the part of it that has no manifest
   double checked_at = kLongAgo;      // for copies missing from it
-  bool is_new = false;               // to the list, and its first inventory is yet to come
   std::map<Index, Repair> repairs;
   std::set<DatasetId> to_list;            // whose files the leader wants to know
   std::map<NodeName, double> unanswered;  // runners that heard nothing of its copies; until when
