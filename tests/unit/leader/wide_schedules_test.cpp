@@ -19,7 +19,7 @@ class OutageSchedule {
       nodes_.push_back({name, machine.info.rack});
     }
     listed_ = nodes_;
-    racks_owed_ = racks_for_any_owner(listed_, 0);
+    reckon_racks();
     world_.run_for(15);
   }
 
@@ -43,13 +43,21 @@ class OutageSchedule {
     const auto is_at_rest = [&] {
       return progress_of(world_.store, job_)->fallbacks.empty() &&
              world_.status(job_)["protection"]["workers"] == 6 &&
-             world_.status(job_)["protection"]["racks"] >= racks_owed_;
+             world_.status(job_)["protection"]["racks"] >= racks_owed();
     };
     world_.run_until(is_at_rest, 200);
   }
 
  private:
   using Ids = std::set<DatasetId>;
+
+  void reckon_racks() {
+    even_racks_ = std::min(even_racks_, racks_for_any_owner(listed_, 0));
+    most_racks_ = std::min(most_racks_, racks_for_any_owner(listed_, 0, kWideCode.parity + 1));
+  }
+
+  // Those of even shares, and those that a save has had as far as spare room can give them.
+  Index racks_owed() const { return std::max(even_racks_, std::min(most_racks_, racks_had_)); }
 
   void start_all() {
     for (auto& [name, machine] : world_.machines.all)
@@ -64,7 +72,7 @@ class OutageSchedule {
     if (kind == 1) return world_.replace_leader(world_.uniform(0, 4));
     if (kind == 2 && std::ssize(nodes_) - ++drains_ >= kNodesForWideCode) {
       std::erase_if(listed_, [&](const auto& node) { return node.name == chosen.info.name; });
-      racks_owed_ = std::min(racks_owed_, racks_for_any_owner(listed_, 0));
+      reckon_racks();
       return world_.send({"admin", true, "drain", chosen.info.name, Json::object()});
     }
     const double share = kind > 4 ? world_.uniform(0, 0.7) : 0;
@@ -121,13 +129,14 @@ class OutageSchedule {
     Ids ways = world_.store.kept;
     for (const leader::SavePoint& point : progress.save_points()) ways.insert(point.save.value());
     for (const DatasetId& id : ways) measure(*world_.store.manifest(id));
+    racks_had_ = std::max(racks_had_, measured_.at(*progress.save).racks);
     const Ids before = std::exchange(ways_, ways);
     if (before == ways) return;
     Ids items{*progress.save};
     for (const auto& [id, step] : follows_) items.insert(id);
     for (const DatasetId& item : items) {
       const Protection was = safety_of(item, before), is = safety_of(item, ways);
-      require(is >= weakest(was, {was.workers, std::max<Index>(racks_owed_, 1)}),
+      require(is >= weakest(was, {was.workers, std::max<Index>(racks_owed(), 1)}),
               "at {} s, a deletion took {} from {} to {}", world_.now, item.text(),
               Json(was).dump(), Json(is).dump());
     }
@@ -136,7 +145,9 @@ class OutageSchedule {
   World world_;
   std::vector<StorageNode> nodes_;
   std::vector<StorageNode> listed_;  // and not drained
-  Index racks_owed_ = 0;
+  Index even_racks_ = std::numeric_limits<Index>::max();
+  Index most_racks_ = even_racks_;
+  Index racks_had_ = 0;
   JobId job_;
   Index drains_ = 0;
   Index batches_ = 0;
