@@ -21,3 +21,6 @@ A leaner code did not help. Deleting the abandoned fragments was not built: a ho
 **Test.** `SpareRoom.TightDisksThatAllFillForAMomentGetASaveInOneCode`, `Room.ADiskThatHasRoomAgainIsNotShunnedForWhatItRefused`.
 
 **Cost.** On tight disks, a save that meets a disk which stays full is 5 to 20 s later.
+
+**Still open.** Disks that keep changing for longer than the wait still get several codes, as two real runs of two did
+(`SpareRoom.KnownIssueTightDisksThatEmptySlowlyGetASaveInOneCode`). A wait with no bound would stop the saves of a job whose fragments only seem not to fit.

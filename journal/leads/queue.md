@@ -21,7 +21,7 @@
 
 In seed 16 of a campaign at e5408839, a job took 12.9 s to run again after a crash, where 10 s is promised. Three workers and the leader had
 been lost 3 s after every disk had been full, and the job was told to pause meanwhile. The machine was overloaded, which I blamed at first.
-But the job started half a second after the lost workers returned, so it had been waiting for them. Why it took no spare is not settled.
+But the job started half a second after the lost workers returned, so it had been waiting for them. Most likely [its last save was weak](../bugs/slow-recovery-just-after-full-disks.md).
 
 Two of 380 new schedules of `QueueSchedules` failed.
 

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/leader/crews/staffing.hpp"
 #include "leader/running_job.hpp"
@@ -168,6 +169,24 @@ TEST(Room, DisksThatFillAndEmptyTogetherLeaveNoWeakSave) {
     for (const auto& [key, manifest] : world.store.manifests)
       ASSERT_GE(manifest.shards[0].placement.holders.size(), 3) << world.now;
   EXPECT_GT(world.seen[job].saved_step, world.seen[job].step - 10);
+}
+
+// Expected to fail. A save with records has committed without fragments, so the job waits for the
+// lost workers although it has spares.
+TEST(Room, KnownIssueRecoveryIsQuickJustAfterEveryDiskWasFull) {
+  World world(8, 1);
+  Case settings = small_case(4, kEndless);
+  settings.output.probes = {{1, 0, 1}};
+  const JobId job = world.submit(settings);
+  world.run_until([&] { return world.seen[job].saved_step >= 20; }, 30);
+  world.run_until([&] { return !world.machine(0).solvers.front().unprotected.empty(); }, 30);
+  for (auto& [name, machine] : world.machines.all) machine.full_until = world.now + 20;
+  world.run_until([&] { return world.status(job)["protection"]["workers"] == 0; }, 30);
+  world.replace_leader(2);
+  world.crash(world.machine(0));
+  const Index shown = world.seen[job].step;
+  const double seconds = world.run_until([&] { return world.seen[job].step > shown; }, 120);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 10), "seconds");
 }
 
 TEST(Room, DisksThatFillAndEmptyTogetherCostNoRollback) {

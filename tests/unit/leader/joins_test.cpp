@@ -1,5 +1,7 @@
 // A job's records are joined into few datasets, and no step's are ever less safe for it.
 
+#include <gtest/gtest-spi.h>
+
 #include "leader/failing_repairs.hpp"
 #include "leader/output_oracle.hpp"
 #include "leader/weak_saves.hpp"
@@ -57,6 +59,23 @@ TEST_F(Joins, KeepTheDatasetsFewAndRewriteEachStepSeldom) {
   for (const auto& [id, count] : written) steps += count;
   EXPECT_LT(steps, 7 * 2 * kSaves);
   EXPECT_EQ(on_disks(), world_.store.kept);
+}
+
+// Expected to fail. Joins go one at a time, and each takes so many parts at most.
+TEST_F(Joins, KnownIssueKeepUpWithAJobThatSavesManyTimesASecond) {
+  constexpr Index kSaves = 600;
+  constexpr Index kMostParts = 64;
+  world_.tick_seconds = 0.002;
+  world_.machines.seconds_per_cell /= 100;
+  for (auto& [name, machine] : world_.machines.all) machine.protect_seconds = 0;
+  start(2 * kSaves);
+  world_.run_until([&] { return world_.seen[job_].saved_step >= kSaves; }, 60);
+  const Index halfway = std::ssize(kept());
+  world_.run_until(job_, "finished", 60);
+  ASSERT_TRUE(
+      std::ranges::any_of(kept(), [](auto& id) { return term_that_joins(id).has_value(); }));
+  const Index growth = std::ssize(kept()) - halfway;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(growth, kMostParts), "growth");
 }
 
 TEST_F(Joins, TakeTheirPartsPlaceOnlyWithASave) {

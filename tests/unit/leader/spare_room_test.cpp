@@ -1,6 +1,7 @@
 // A worker holds more than its even share only to keep the protection that a job has had, and only
 // in room that it can spare.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "leader/weak_saves.hpp"
 #include "leader/wide_job.hpp"
@@ -14,6 +15,14 @@ Index most_fragments_on_a_worker(const Manifest& manifest) {
   for (const ShardRecord& shard : manifest.shards)
     for (const NodeName& holder : shard.placement.holders) most = std::max(most, ++held[holder]);
   return most;
+}
+
+// The counts of data fragments with which the last save has ever been sent.
+std::set<Index> codes_written(const WideJob& run) {
+  std::set<Index> codes;
+  for (const auto& [node, copy] : run.world.store.written.at(run.manifest().id))
+    if (copy.data_fragments > 0) codes.insert(copy.data_fragments);
+  return codes;
 }
 
 void add(WideJob& run, Index count, const std::string& rack) {
@@ -48,6 +57,7 @@ TEST(SpareRoom, NothingIsCodedAnewOntoTheDisksThatAreHalfFull) {
     run.stop({20, 24});
     run.world.run_for(60);
     EXPECT_EQ(run.protection()["workers"], workers);
+    EXPECT_EQ(run.manifest().shards[0].placement.data_fragments == kWideCode.data, cramped == 9);
     for (Index n = 0; n < cramped; ++n)
       for (const CopyId& copy : run.world.machine(n).disk)
         ASSERT_NE(copy.data_fragments, kWidenedCode.data) << cramped;
@@ -56,13 +66,37 @@ TEST(SpareRoom, NothingIsCodedAnewOntoTheDisksThatAreHalfFull) {
 }
 
 TEST(SpareRoom, AJobThatGoesOnAfterADrainKeepsItsSecondRack) {
-  WideJob run(25, 4, 10, 5);
-  run.drain({24, 25});
-  run.stop({24, 25});
-  run.world.replace_leader(1);
-  run.world.run_for(30);
-  run.world.ask("extend", run.job, {{"steps", 30}});
-  expect_new_saves_to_survive(run, 2);
+  for (const bool is_gone : {false, true}) {
+    WideJob run(25, 4, 10, 5);
+    run.drain({24, 25});
+    if (is_gone) {
+      run.stop({24, 25});
+      run.world.replace_leader(1);
+      run.world.run_for(30);
+    }
+    run.world.ask("extend", run.job, {{"steps", 30}});
+    expect_new_saves_to_survive(run, 2);
+  }
+}
+
+TEST(SpareRoom, SavesKeepTheSecondRackThatHangsOnADrainedWorker) {
+  for (const bool is_full : {false, true}) {
+    WideJob run(25, 4, kEndless, 5);
+    if (is_full)
+      run.world.machine(24).full_until = kForEver;
+    else
+      run.world.ask("pause", run.job);
+    run.world.watchers.emplace_back([&](bool /*is_shown*/) {
+      const auto points = progress_of(run.world.store, run.job)->save_points();
+      require(std::ranges::any_of(points, [](auto& point) { return point.protection->racks == 2; }),
+              "no save that is kept survives two racks");
+    });
+    run.world.run_for(20);
+    run.world.ask("drain", "w0024");
+    run.world.run_for(30);
+    run.world.ask("resume", run.job);
+    expect_new_saves_to_survive(run, 2);
+  }
 }
 
 TEST(SpareRoom, TheTwentyFourthWorkerCostsNoRack) {
@@ -86,6 +120,17 @@ TEST(SpareRoom, SavesGoBackToEvenSharesOnceThereIsNone) {
   expect_new_saves_to_survive(run, 2);
   fill_over_half(run.world, {0, 25});
   expect_new_saves_to_survive(run, 1);
+}
+
+// Expected to fail. What the workers could give is reckoned without the room that they lack.
+TEST(SpareRoom, KnownIssueUnevenGrowthOnDisksOverHalfFullCostsNoRack) {
+  WideJob run(25, 8, kEndless, 5);
+  fill_over_half(run.world, {0, 25});
+  ASSERT_EQ(run.protection()["racks"], 2);
+  add(run, 15, run.world.machine(0).info.rack);
+  run.world.run_for(30);
+  const bool keeps_two_racks = run.protection()["racks"] == 2 || !run.fallbacks().empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_two_racks), "keeps_two_racks");
 }
 
 TEST(SpareRoom, RepairsRegainTheRacksThatOnlyItGives) {
@@ -152,11 +197,22 @@ TEST(SpareRoom, TightDisksThatAllFillForAMomentGetASaveInOneCode) {
     world.run_until(run.job, "paused", 30);
     EXPECT_EQ(world.status(run.job)["attempt"], 1);
     EXPECT_EQ(world.seen[run.job].saved_step, world.seen[run.job].step);
-    std::set<Index> codes;
-    for (const auto& [node, copy] : world.store.written.at(run.manifest().id))
-      codes.insert(copy.data_fragments);
-    EXPECT_THAT(codes, testing::ElementsAre(0, kWideCode.data)) << seconds_for_each;
+    EXPECT_THAT(codes_written(run), testing::ElementsAre(kWideCode.data)) << seconds_for_each;
   }
+}
+
+// Expected to fail. The wait for the disks has ended by then.
+TEST(SpareRoom, KnownIssueTightDisksThatEmptySlowlyGetASaveInOneCode) {
+  WideJob run("aaaaaaaaaabbbbbbbbccccccc", 4, kEndless);
+  World& world = run.world;
+  for (auto& [name, machine] : world.machines.all) leave_room(machine, 1000);
+  world.run_for(2);
+  for (Index n = 0; n < 25; ++n)
+    world.machine(n).full_until = world.now + 3 + (n < 4 ? 0 : 1.5 * static_cast<double>(n));
+  world.ask("pause", run.job);
+  world.run_until(run.job, "paused", 60);
+  const std::set<Index> codes = codes_written(run);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(codes, testing::ElementsAre(kWideCode.data)), "codes");
 }
 
 TEST(SpareRoom, ASaveOnTightDisksDoesNotWaitForEverForOneThatStaysFull) {
@@ -187,6 +243,27 @@ TEST(SpareRoom, NoExtendedJobWaitsForRoomThatOnlyASecondRackTakes) {
   run.world.run_for(10);
   ASSERT_EQ(run.world.ask("extend", run.job, {{"steps", 30}}).status, 200);
   run.world.run_until([&] { return run.world.seen[run.job].saved_step == 30; }, 30);
+}
+
+// Expected to fail. Only a job's own saves make it give up a fallback.
+TEST(SpareRoom, KnownIssueNoJobWaitsForRoomThatOnlyAnothersSecondRackTakes) {
+  WideJob run(12, 4, 10, 6);
+  run.stop({11, 12});
+  run.world.run_for(20);
+  run.world.ask("extend", run.job, {{"steps", 20}});
+  run.world.run_until([&] { return run.world.seen[run.job].saved_step == 20; }, 30);
+  run.world.watchers.emplace_back([&](bool /*is_shown*/) {
+    for (auto& [name, machine] : run.world.machines.all) {
+      leave_room(machine, run.fallbacks().empty() ? machine.info.disk_bytes / 2 : 1);
+      machine.stored_bytes = machine.foreign_bytes;
+    }
+  });
+  run.world.run_for(10);
+  ASSERT_EQ(run.fallbacks().size(), 1);
+  const JobId other = run.world.submit(small_case(4, 10), "bo");
+  run.world.run_for(60);
+  const std::string state = run.world.seen[other].state;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, "finished"), "queued");
 }
 
 }  // namespace
