@@ -80,6 +80,41 @@ def test_a_gust_is_not_taken_for_a_slight_pulsation(tmp_path):
     assert "the pulsation stays" in run.said["verdict"]
 
 
+GUST = [[10.0, 0.0], [15.0, 1.0], [30.0, 1.0], [35.0, 0.0]]
+
+
+@pytest.mark.parametrize("by_source", [False, True])
+@pytest.mark.parametrize("buoyancy", [0.0, 0.01])
+def test_a_scalars_table_leaves_the_pulsation_in_the_flow_only_by_buoyancy(
+        tmp_path, by_source, buoyancy):
+    scalar = {"name": "c", "initial": 0.0, "buoyancy": buoyancy}
+    puff = {"path": write_map(tmp_path, source=np.ones(16)), "factor": GUST}
+    tables = ({"scalars": [scalar], "forces": [puff]} if by_source
+              else {"scalars": [scalar | {"top_value": GUST}]})
+    run = Run(tmp_path, grid=CHANNEL, initial=LAMINAR, time={"end_time": 45.0}, **tables,
+              flow=PULSED | {"pulsation": {"amplitude": 0.7, "period": 10.0}},
+              statistics={"start_time": 0.0, "every_steps": 1, "averages": ALONG_X})
+    true = 1 + (0.7 * 10 / (45 * np.pi) if buoyancy else 0)
+    assert run.said["bulk_velocity"] == pytest.approx(true, abs=2e-3)
+    local = run.read("averages_1.h5")["u_mean"][:, 0]
+    assert local == pytest.approx(run.planes["u_mean"], abs=2e-3)
+    assert ("in the means of each scalar whose" in run.said["verdict"]) == (not buoyancy)
+
+
+def test_a_scalars_own_change_is_not_taken_for_the_pulsation(tmp_path):
+    """The windows' phases make one slow cycle. The scalar does not feel this flow at all."""
+    steady, pulsed = (
+        Run(tmp_path, name, grid=CHANNEL, initial=LAMINAR, time={"end_time": 52.6, "dt": 0.1},
+            flow=PULSED | {"pulsation": {"amplitude": amplitude, "period": 5.0}},
+            scalars=[{"name": "c", "initial": 0.0, "bottom_value": GUST}],
+            statistics={"start_time": 0.0, "every_steps": 1, "window": 5.33, "averages": ALONG_X})
+        for name, amplitude in (("steady", 0.0), ("pulsed", 0.1)))
+    for name in "scalars/c/mean", "scalars/c/wall_flux":
+        assert pulsed.planes[name] == pytest.approx(steady.planes[name])
+    assert pulsed.read("averages_1.h5")["scalars_c_mean"][:, 0] == pytest.approx(
+        steady.planes["scalars/c/mean"])
+
+
 @pytest.mark.parametrize("windows", [33, 40])
 def test_a_pulsating_map_has_errors_from_32_windows_on(tmp_path, windows):
     run = Run(tmp_path, grid=CHANNEL, initial=LAMINAR, flow=PULSED,

@@ -460,7 +460,11 @@ class Judge {
       fault = why_laminar();
     } else if (drive_changes_within(settings_, found_.total.first_time, found_.total.last_time)) {
       fault = "the drive changes within the average";
-      if (!pulse_.fault().empty()) fault += ", so the pulsation stays in the means";
+      if (!pulse_.fault().empty())
+        fault += ", so the pulsation stays in the means";
+      else if (!pulse_.unfitted_scalars().empty())
+        fault +=
+            ", so the pulsation stays in the means of each scalar whose walls or sources change";
       needed = std::max(needed, 2 * turnovers);
     } else if (!pulse_.fault().empty()) {
       fault = pulse_.fault();

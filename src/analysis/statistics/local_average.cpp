@@ -67,7 +67,8 @@ LocalAverage::LocalAverage(const Case& settings, Index number, const Windows& wi
   for (std::size_t n = 0; const double gain : estimator_.gains())
     mean.join(estimator_.pulse().pieces()[n++], gain);
   for (Index n = 0; n < std::ssize(settings.scalars); ++n) {
-    levels_.at(n) = mean.levels.at(n) / mean.weight;
+    const Window& span = is_unfitted(n) ? total_ : mean;
+    levels_.at(n) = span.levels.at(n) / span.weight;
     if (shape_.has_level.at(n) || !whole_.is_ramped.at(n)) continue;
     const auto products =
         std::span(quantities_).last(shape_.products).subspan(kProductsOfFlow.size());
@@ -80,6 +81,10 @@ bool LocalAverage::follows_pulsation() const {
   if (shape_.mixes_phases(settings_)) return shape_.tones > 1;
   const auto& pulsation = drives_of(settings_).pulsation;
   return pulsation && shape_.wanted.phases > 1 && shape_.wanted.period == pulsation->period;
+}
+
+bool LocalAverage::is_unfitted(Index scalar) const {
+  return std::ranges::count(estimator_.pulse().unfitted_scalars(), scalar) > 0;
 }
 
 void LocalAverage::choose_pieces(const Windows& windows) {
@@ -177,6 +182,13 @@ bool LocalAverage::evaluate(const double* place, std::span<const double> gains,
 
 void LocalAverage::complete(const double* place, Index j) {
   covers_phases_ &= evaluate(place, estimator_.gains(), values_);
+  if (!estimator_.pulse().unfitted_scalars().empty()) {
+    evaluate(place, std::vector<double>(pieces_.size(), 1), plain_);
+    for (std::size_t n = 0; n < values_.size(); ++n)
+      if (const Dimension& own = quantities_[n % quantities_.size()].dimension;
+          own.scalar != 0 && is_unfitted(own.which_scalar))
+        values_[n] = plain_[n];
+  }
   for (Index batch = 0; batch < batches(); ++batch)
     evaluate(place, estimator_.gains_without(batch), without_batch_[batch]);
   errors_.resize(values_.size());

@@ -62,6 +62,7 @@ class LocalAverage {
   // `number` is the place's, among those of the part.
   void give(Index number, LocalPart& part) const;
   bool follows_pulsation() const;
+  bool is_unfitted(Index scalar) const;
   double relative_error() const;
 
   const Case& settings_;
@@ -78,7 +79,7 @@ class LocalAverage {
   ScalarLevels levels_{};  // their means over the span
 
   // Scratch for one place.
-  std::vector<double> sums_, record_, values_, errors_;
+  std::vector<double> sums_, record_, values_, plain_, errors_;
   std::vector<std::vector<double>> without_batch_;
 
   double largest_error_ = 0;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "case/scales.hpp"
+#include "case/timetables.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -14,22 +15,45 @@ constexpr double kMostNoise = 2;
 // The share of its amplitude that a pulsation may leave in a mean.
 constexpr double kMostLeft = 0.005;
 
+// Those whose walls or sources change between two times.
+std::vector<Index> changing_scalars(const Case& settings, double from, double to) {
+  std::vector<Index> numbers;
+  for (Index n = 0; n < std::ssize(settings.scalars); ++n) {
+    const ScalarSettings& scalar = settings.scalars[n];
+    const auto changes_source = [&](const terms::MappedForce& force) {
+      return force.scalar == scalar.name && force.factor.within(from, to).varies();
+    };
+    if (scalar.within(from, to).has_unsteady_walls() ||
+        std::ranges::any_of(terms::Forces::of(settings), changes_source))
+      numbers.push_back(n);
+  }
+  return numbers;
+}
+
+bool drive_of_flow_changes(const Case& settings, double from, double to) {
+  const auto changes = [&](const Polyline& table) { return table.within(from, to).varies(); };
+  const auto is_buoyant = [&](Index n) { return settings.scalars[n].buoyancy != 0; };
+  return std::ranges::any_of(driving_tables(settings), changes) ||
+         std::ranges::any_of(changing_scalars(settings, from, to), is_buoyant);
+}
+
 }  // namespace
 
 PulseFit::PulseFit(const Case& settings, std::vector<Window> pieces, bool seeks_transient)
     : pieces_(std::move(pieces)) {
   const auto& pulsation = drives_of(settings).pulsation;
   if (!pulsation || pulsation->amplitude == 0 || pieces_.empty()) return;
-  if (pieces_.back().last_time - pieces_.front().first_time < kFewestPeriods * pulsation->period) {
+  const double from = pieces_.front().first_time, to = pieces_.back().last_time;
+  if (to - from < kFewestPeriods * pulsation->period) {
     fault_ = fmt::format("the pulsation stays in the means until they cover {} of its periods",
                          kFewestPeriods);
     return;
   }
-  if (!seeks_transient &&
-      drive_changes_within(settings, pieces_.front().first_time, pieces_.back().last_time)) {
+  if (!seeks_transient && drive_of_flow_changes(settings, from, to)) {
     fault_ = "the drive changes within the average, so the pulsation stays in the means";
     return;
   }
+  unfitted_scalars_ = changing_scalars(settings, from, to);
   for (const Window& piece : pieces_) {
     phases_.push_back(piece.mean_pulse(settings));
     weight_ += piece.weight;

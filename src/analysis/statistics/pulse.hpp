@@ -15,12 +15,15 @@ class PulseFit {
   PulseFit() = default;
   // One that changes nothing. The pieces follow each other, and each has samples.
   explicit PulseFit(std::vector<Window> pieces) : pieces_(std::move(pieces)) {}
-  // A fit could take a change of the drive for the pulsation, so such a span gets none. One that
-  // `seeks_transient` gives no mean, and does.
+  // A fit could take a change of the flow's drive for the pulsation, so such a span gets none. One
+  // that `seeks_transient` gives no mean, and does.
   PulseFit(const Case& settings, std::vector<Window> pieces, bool seeks_transient = false);
 
   const std::vector<Window>& pieces() const { return pieces_; }
   bool is_fitted() const { return !factors_.empty(); }
+  // The passive scalars whose walls or sources change within a fitted span. The gains do not hold
+  // for their figures, which are plain means.
+  const std::vector<Index>& unfitted_scalars() const { return unfitted_scalars_; }
   // A clause for a verdict. It is empty unless a pulsation stays in the means.
   const std::string& fault() const { return fault_; }
 
@@ -41,6 +44,7 @@ class PulseFit {
   // A number's least-squares slopes are the sums of its means times these.
   std::vector<InPlane> factors_;
   double weight_ = 0;
+  std::vector<Index> unfitted_scalars_;
   std::string fault_;
 };
 

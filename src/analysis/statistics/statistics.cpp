@@ -114,8 +114,20 @@ Statistics::Statistics(const Case& settings, Windows windows, ArraySource& array
     estimate_errors();
     raise_errors_to_floors();
   }
+  give_plain_means_to_unfitted_scalars();
   withhold_spoilt(quantities_);
   if (!why_no_errors(convergence_).empty()) bulk_velocity_error_ = kUnknown;
+}
+
+void Statistics::give_plain_means_to_unfitted_scalars() {
+  for (const Index n : convergence_.estimator.pulse().unfitted_scalars()) {
+    const std::vector<Quantity> plain =
+        quantities_of(average(Range{0, std::ssize(windows_)}), with_wind_of(total(), settings_));
+    for (Quantity& quantity : quantities_)
+      if (const Quantity* own = find_quantity(plain, quantity.name);
+          own != nullptr && quantity.name.find(group_of(settings_.scalars[n])) != std::string::npos)
+        quantity.values = own->values;
+  }
 }
 
 void Statistics::withhold_spoilt(std::span<Quantity> quantities) const {

@@ -64,6 +64,7 @@ class Statistics {
   // The quantities as they would be if the flow had wandered by one error, in each way that it can.
   std::vector<std::vector<Quantity>> wandered() const;
   void raise_errors_to_floors();
+  void give_plain_means_to_unfitted_scalars();
   void withhold_spoilt(std::span<Quantity> quantities) const;
   // For an average with those quantities, and that friction velocity.
   double wall_unit(Dimension dimension, const std::vector<Quantity>& quantities,
