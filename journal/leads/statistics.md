@@ -36,3 +36,5 @@ are in `test_foreign_starts.py`, `test_scaled_starts.py` and `test_cans_starts.p
 | `until_converged` waits long for a local average's 1% | True, and as the manual says. Until then that average's errors are above its limit, and `end_time` still ends the job |
 | A force on `x_face`, or beside a stray `xc` or `size`, is refused | True, and meant. Each could be a misplaced or misnamed map, and the message gives the remedy |
 | A scalar whose wall flux has died away has values of 1e10 in wall units | No bug. Its unit is that flux, and the ratio grows smoothly as the flux fades, so no limit would part the true ones from the rest |
+| With a pulsation and 34 windows, an average that keeps x and z has errors of 9 to 11 times the scatter of 22 seeds | Open; they err on the safe side. Its four slots less the fit leave one degree of freedom, and [Student's factor is then 7](../bugs/pulsed-map-loses-its-errors.md). Narrower errors need more slots, which changes the saves, or the scatter of neighbouring places, which needs a new survey of their cover |
+| A laminar wake at Re_b 101 under a pulsation of 200% is "still changing" in 17 windows of 4.7 | Seen. It is rightly not converged, but the reason should be that it has too few windows. The harmonics, which stay in, may pass for a drift |

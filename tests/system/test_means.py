@@ -185,15 +185,25 @@ def test_a_wake_that_only_follows_its_forcing_is_laminar(tmp_path, pulse):
     assert run.said["verdict"].startswith("Converged to a laminar flow.")
 
 
+SWING = {"oscillation": {"amplitude": 0.3, "period": 5.0}}
 STRONG_WAVE = {"oscillation": {"amplitude": 2.0, "period": 11.0, "wavenumber": 2 * np.pi / 3}}
 
 
+@pytest.mark.parametrize("walls, flow, start", [
+    (STRONG_WAVE, {"re_bulk": 160}, 100.0),
+    (SWING, {"re_bulk": 180, "pulsation": {"amplitude": 0.7, "period": 13.0}}, 100.0),
+    (SWING, {"re_bulk": 101, "pulsation": {"amplitude": 2.0, "period": 17.3}}, 60.0)])
+def test_a_wake_that_only_follows_its_forcing_is_laminar_above_re_300(tmp_path, walls, flow, start):
+    """The Reynolds number peaks just over 300, so only the fit can tell."""
+    run = Run(tmp_path, **FARM | {"walls": OPEN | walls}, initial=LAMINAR, flow=flow,
+              time={"end_time": 400.0},
+              statistics={"start_time": start, "every_steps": 3, "window": (400 - start) / 60})
+    assert run.said["verdict"].startswith("Converged to a laminar flow.")
+
+
 @pytest.mark.parametrize("walls, window, re_bulk", [
-    ({}, 4.7, 50), ({"oscillation": {"amplitude": 0.3, "period": 5.0}}, 4.1, 50),
-    ({"oscillation": {"amplitude": 0.3, "period": 5.0}}, 4.1, 101),
-    (STRONG_WAVE, 2.0, 50),
-    pytest.param(STRONG_WAVE, 2.0, 101, marks=pytest.mark.xfail(
-        strict=True, reason="it has too many beats to fit, and is fast enough for eddies"))])
+    ({}, 4.7, 50), (SWING, 4.1, 50), (STRONG_WAVE, 2.0, 50),
+    ({}, 2.0, 101), (SWING, 4.1, 101), (SWING, 2.0, 101), (STRONG_WAVE, 2.0, 101)])
 def test_a_wake_that_the_windows_cannot_fit_is_not_called_turbulent(
         tmp_path, walls, window, re_bulk):
     run = Run(tmp_path, **FARM | {"walls": OPEN | walls}, initial=LAMINAR,
@@ -202,6 +212,13 @@ def test_a_wake_that_the_windows_cannot_fit_is_not_called_turbulent(
               statistics={"start_time": 30.0, "every_steps": 3, "window": window})
     assert any(words in run.said["verdict"]
                for words in ("telling turbulence from the forcing needs", "to a laminar flow"))
+
+
+def test_a_turbulent_wake_under_two_strong_forcings_converges(tmp_path):
+    run = Run(tmp_path, **FARM | {"walls": OPEN | SWING},
+              flow={"re_bulk": 2400, "pulsation": {"amplitude": 2.0, "period": 17.3}},
+              time={"end_time": 400.0, "until_converged": 0.01}, statistics={"every_steps": 3})
+    assert run.said["verdict"] == "Converged." and run.summary["time"] < 400
 
 
 def test_a_steady_plume_between_sealed_walls_has_no_variance(tmp_path):

@@ -265,20 +265,24 @@ class Judge {
   }
 
   // Steady rolls count as convection, with obstacles or without.
+  bool can_freeze() const {
+    return sheared_ && has_obstacles(settings_) &&
+           !(convection_in(settings_, sampled_.back().first_time, sampled_.back().last_time) > 0);
+  }
+
+  bool vv_passes(decltype(repeats_with_cycle) test) const {
+    return test(settings_, pulse_.pieces(), std::span(course_.vv.values).subspan(kept_.begin),
+                settings_.grid.lx * settings_.grid.lz,
+                found_.turnovers / static_cast<double>(kept_.size()));
+  }
+
   bool is_frozen() const {
-    if (!sheared_ || !has_obstacles(settings_) ||
-        convection_in(settings_, sampled_.back().first_time, sampled_.back().last_time) > 0)
-      return false;
+    if (!can_freeze()) return false;
     // Whatever changes in such a flow is the work of its forcing, even if no fit can follow that.
     if (windows_to_tell_repetition(settings_) > 0 &&
         is_too_slow_for_eddies(usual_speed(settings_), settings_))
       return true;
-    if (found_.turnovers >= kFewestTurnovers &&
-        repeats_with_cycle(settings_, pulse_.pieces(),
-                           std::span(course_.vv.values).subspan(kept_.begin),
-                           settings_.grid.lx * settings_.grid.lz,
-                           found_.turnovers / static_cast<double>(kept_.size())))
-      return true;
+    if (found_.turnovers >= kFewestTurnovers && vv_passes(repeats_with_cycle)) return true;
     const Range later = turnover_before(places_.back() + 1), earlier = turnover_before(later.begin);
     if (earlier.empty()) return false;
     std::array change{own_.change_of_vv(windows_, earlier, later)};
@@ -503,6 +507,9 @@ class Judge {
                           100 * wanted);
     } else if (balance > balance_limit) {
       fault = fmt::format("the stress balance's error is above {:.2g}%", 100 * balance_limit);
+    } else if (windows > 0 && can_freeze() && !is_laminar() && vv_passes(may_repeat_with_cycle)) {
+      fault = "the flow may be laminar; telling turbulence from the forcing needs a longer span";
+      needed = 2 * turnovers;
     }
     found_.converged = fault.empty();
     if (has_scale && !lacks_eddies)

@@ -3,17 +3,18 @@
 #include <cmath>
 
 #include "case/drives.hpp"
+#include "case/scales.hpp"
 
 namespace millrace::inline analysis {
 namespace {
 
 constexpr Index kTermsOfTrend = 3, kLeastFreedom = 5;
 // Turbulence leaves 4% of its vv in a small box of 6 by 3. That falls as the root of the
-// eddies in a mean, and the limit stays under a fifth of it.
-double most_unrepeated(double area, double turnovers) {
-  constexpr double kMost = 1e-3, kInSmallBox = 0.04 / 5, kSmallArea = 18, kTurnoversOfEddy = 0.5;
+// eddies in a mean.
+double left_by_eddies(double area, double turnovers) {
+  constexpr double kInSmallBox = 0.04, kSmallArea = 18, kTurnoversOfEddy = 0.5;
   const double small_boxes = area / kSmallArea * std::max(turnovers / kTurnoversOfEddy, 1.0);
-  return std::min(kMost, kInSmallBox / std::sqrt(small_boxes));
+  return kInSmallBox / std::sqrt(small_boxes);
 }
 
 // How many harmonics of each forcing period a fit has, and how many beats between the two.
@@ -96,6 +97,17 @@ double unrepeated_share(const Case& settings, std::span<const Window> windows,
   return std::sqrt(inner(rest, rest) / freedom) / inner(all, terms.front());
 }
 
+// By the best fit, for which the last windows suffice. It is infinite if they suffice for none.
+double least_unrepeated(const Case& settings, std::span<const Window> windows,
+                        std::span<const double> means) {
+  double least = INFINITY;
+  for (const Orders orders : fits_to_try(settings, std::ssize(windows)))
+    if (const Index count = orders.windows(); count <= std::ssize(windows))
+      least = std::min(least,
+                       unrepeated_share(settings, windows.last(count), means.last(count), orders));
+  return least;
+}
+
 }  // namespace
 
 Index windows_to_tell_repetition(const Case& settings) {
@@ -105,12 +117,22 @@ Index windows_to_tell_repetition(const Case& settings) {
 
 bool repeats_with_cycle(const Case& settings, std::span<const Window> windows,
                         std::span<const double> means, double area, double turnovers) {
-  return std::ranges::any_of(fits_to_try(settings, std::ssize(windows)), [&](Orders orders) {
-    const Index count = orders.windows();
-    return count <= std::ssize(windows) &&
-           unrepeated_share(settings, windows.last(count), means.last(count), orders) <
-               most_unrepeated(area, turnovers);
-  });
+  constexpr double kMost = 1e-3, kPartOfEddies = 0.2;
+  return least_unrepeated(settings, windows, means) <
+         std::min(kMost, kPartOfEddies * left_by_eddies(area, turnovers));
+}
+
+// A strong forcing has more harmonics and beats than any fit, and those leave a small part of its
+// swing. Longer windows lose that faster than they lose the scatter of eddies. A slower flow has
+// fewer and larger eddies, which leave more.
+bool may_repeat_with_cycle(const Case& settings, std::span<const Window> windows,
+                           std::span<const double> means, double area, double turnovers) {
+  constexpr double kPartOfSwing = 0.1, kPartOfEddies = 0.1, kReynoldsOfSmallBox = 3000;
+  const double slowness =
+      std::max(1.0, kReynoldsOfSmallBox * settings.flow.viscosity / usual_speed(settings));
+  return least_unrepeated(settings, windows, means) <
+         std::min(kPartOfSwing * unrepeated_share(settings, windows, means, {0}),
+                  kPartOfEddies * slowness * left_by_eddies(area, turnovers));
 }
 
 }  // namespace millrace::inline analysis
