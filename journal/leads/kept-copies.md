@@ -15,3 +15,4 @@
 | The same s3:// address on another server counts as a renewal, and `--off` forgets former keys | True by reading, and left. Each job is copied again, since its indexes are not found there. The old server keeps its files, which `unpack` reads with its keys |
 | With Slurm's log on the full disk, the script exited 1 and did not requeue | Reproduced and [fixed](../bugs/slurm-ends-if-its-log-is-on-a-full-disk.md) |
 | `submit` accepts a branch of a save that is lost for good, and it stays paused | Reproduced in the leader's model, and no bug. A leader cannot know that a save is lost for good: workers return, a save is fetched or computed again, and even emptied disks may be put back. The branch's `reason` says that its start cannot be made whole, and it runs once that is back. `WeakSaves.ABranchOfASaveThatSeemsLostSaysSoAndRunsOnceTheDisksAreBack` |
+| The code may disagree with Slurm's and S3's documents | None found, by reading. Of the states in `squeue`'s manual, the script takes nine for ended, and each other may run again or still has processes. As Amazon's guide asks, `InternalError` is retried and `SlowDown` waited out. An error within a 200 that ends an upload counts as an error |

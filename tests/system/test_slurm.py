@@ -327,6 +327,21 @@ def test_saves_outlast_an_allocation_that_slurm_ends_at_any_of_its_steps(
     assert end_with_a_notice(allocation(case(), out), out, f"cluster-7.{last_step + 1}") >= step
 
 
+def test_a_pack_outlasts_an_allocation_that_slurm_ends_at_any_of_its_steps(
+        allocation, case, tmp_path):
+    out, last_step = tmp_path / "out", 0
+    assert status_of(allocation(case(), out)) == 0
+    while last_step == 0 or (tmp_path / "ending").exists():
+        (tmp_path / "ending").unlink(missing_ok=True)
+        last_step += 6 if last_step == 1 else 1  # the next six start together, in any order
+        end, packed = 40 + last_step, read_summary(out / "results")["steps"]
+        script = allocation("no case", out, "2h", "--steps", str(end), LAST_STEP=str(last_step))
+        status = status_of(script)
+        process_groups.kill([script.pid])
+        assert packed <= read_summary(out / "results")["steps"]
+    assert last_step > 9 and status == 0 and read_summary(out / "results")["steps"] == end
+
+
 def test_saves_are_not_judged_before_their_workers_have_started(allocation, case, tmp_path):
     step, out = leave_a_save(allocation, case, tmp_path, "it is killed"), tmp_path / "out"
     for folder in list(min((tmp_path / "scratch").iterdir()).glob("*/worker/storage/save-*")):
