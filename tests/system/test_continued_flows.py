@@ -77,6 +77,21 @@ def test_a_flow_gets_the_layer_of_its_new_wave_and_drive(follow, case, tmp_path,
             assert np.abs(wave_in(after) - wave_in(file)).max() < 0.02
 
 
+@pytest.mark.parametrize("steps", [400, pytest.param(450, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the layer was carried by another phase's flow"))])
+def test_a_waves_layer_meets_the_phase_of_a_pulsation(tmp_path, steps):
+    """The first is after a whole number of periods, as the manual advises."""
+    tables = {**oscillating(period=2.0, wavenumber=1.0), "grid": GRID | {"cells": [32, 24, 4]},
+              "flow": {"viscosity": 0.1, "bulk_velocity": 1.0,
+                       "pulsation": {"amplitude": 0.5, "period": 4.0}}}
+    whole, _ = (final_field(tmp_path / name, **tables, initial={"kind": "laminar"},
+                            time={"steps": count, "dt": 0.04})
+                for name, count in (("whole", 500), ("parent", steps)))
+    child = final_field(tmp_path / "child", **tables, **FROM_PARENT)
+    waves = [field["w"][:, 0] @ np.exp(1j * field["x"]) / 16 for field in (whole, child)]
+    assert np.abs(waves[1] - waves[0]).max() < 0.02
+
+
 def test_a_flow_over_oscillating_walls_is_brought_to_their_first_phase(follow, tmp_path):
     tables = {**oscillating(period=2.0), "flow": {"re_bulk": 20}, "initial": {"kind": "laminar"},
               "grid": {**GRID, "cells": [8, 24, 8]}}
