@@ -590,7 +590,7 @@ set_results_aside() (
 # help one which has taken no step itself.
 export_all() {
   local exporter end
-  millrace export "$job" --out "$out/results" &
+  millrace export "$job" --out "$out/results" > /dev/null &
   exporter=$!
   if ((status == 0)) && [ "$packed_step" != "$began_at" ]; then
     while is_alive "$exporter" && ! has_had "$time_notice"; do sleep 0.2; done
@@ -602,7 +602,8 @@ export_all() {
       return
     fi
   fi
-  wait "$exporter"
+  wait "$exporter" || return
+  say "the results are in $out/results"
 }
 
 run_allocation() {

@@ -438,6 +438,8 @@ def test_a_log_on_a_full_disk_does_not_cost_the_requeue(allocation, case, tmp_pa
     script.send_signal(signal.SIGUSR1)
     assert status_of(script) > 3 and packs_in(tmp_path / "out") == ["pack"]
     assert (tmp_path / "requests").read_text() == "requeue 7\n"
+    end = len(read_rows(tmp_path / "out" / "results")) + 3000
+    assert status_of(allocation(case(), tmp_path / "out", "2h", "--steps", str(end))) == 0
 
 
 def test_an_export_that_the_time_limit_cuts_is_left_to_the_next_allocation(
