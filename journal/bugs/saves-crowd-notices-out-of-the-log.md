@@ -1,6 +1,7 @@
 # Routine saves crowded notices of losses and repairs out of `logs`
 
-**Found by.** CI, in which `test_records_that_were_joined_in_an_outage_are_computed_again` once never saw "joined again".
+**Found by.** A model that read the code, after `test_records_that_were_joined_in_an_outage_are_computed_again` once
+never saw "joined again" in CI.
 
 **How it showed.** That a kept copy was damaged, or that lost output was computed again, left the job's log after 20
 more saves, or after a rebuild had made 20 more datasets. The manual promised the last 300 events.
@@ -15,3 +16,8 @@ only later, and would store 300 lines with every save.
 **Test.** `KeptCopies.RoutineEventsCrowdNoNoticeOfALossOrARepairOutOfTheLog`. It fails on f0d06fa7.
 
 **Cost.** A script that selects these lines by the kind `save` or `attempt` must name the new kinds.
+
+**Wrong guess.** That this is what CI met. In the logs of eight runs, only one event follows "joined again", so that
+failure is unexplained. The line comes about 50 s into a wait of 120 s, of which 30 s are the leader's own delay. Ten runs
+under load passed, and so did two with less output, in which the new kept copy was made before the old save was fetched.
+If it fails again, the report has the end of each node's log.
