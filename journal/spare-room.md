@@ -29,5 +29,7 @@ Nothing is stretched while even shares on the listed workers would do. A worker 
 
 ## What it costs
 
-A job that has been through such a change stores up to 2.63 times its save, and the workers of small racks receive more of it. Once they are half
+A job that has been through such a change mostly stores up to 2.63 times its save, and the workers of small racks receive more of it. Once they are half
 full, its saves go back to even shares, and the further rack is given up with no fallback. `status` shows that.
+
+It may take fewer than eight data fragments, where the racks are too few for more. That stores 3 times the save with 5 + 5 fragments, and at worst 4.5 times.

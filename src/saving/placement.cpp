@@ -158,8 +158,11 @@ class HolderChoice {
   bool stretch(Index racks, std::vector<double>& room) {
     charge(room, -1);
     bool is_done = spread_for(racks, room, std::vector(holders_));
-    if (!is_done && data_fragments() > kWidenedCode.data) {
-      count_for(kWidenedCode);
+    // Whole copies are too large for the wide code's parity.
+    const Index fewest = parity_ == kNarrowCode.parity ? 1 : 2;
+    for (Index data = std::min(data_fragments() - 1, kWidenedCode.data); !is_done && data >= fewest;
+         --data) {
+      count_for({data, parity_});
       is_done = spread_for(racks, room, {});
     }
     charge(room, 1);

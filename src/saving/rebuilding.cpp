@@ -167,14 +167,16 @@ class Planner {
   }
 
   // Replaced fragments stay for a while. So a shard that has some is coded anew only for what is
-  // kept, and into few data fragments, which take the most room, only for full protection.
+  // kept, and into few data fragments, which take the most room, only for full protection or
+  // for racks that even shares do not give.
   Merit merit_of(const Protection& protection, const Placement& placement,
                  bool has_room = true) const {
     Protection wanted = weakest(protection, goal_);
     const Index k = placement.data_fragments;
+    const bool is_stretched = weakest(protection, means_.goal).racks > means_.racks_of_even_shares;
+    const bool is_worth_room = has_room && (k >= kWidenedCode.data || is_stretched);
     if (is_new_code(k))
-      wanted =
-          weakest(wanted, k < kWidenedCode.data || !has_room ? kFullProtection : means_.most_kept);
+      wanted = weakest(wanted, is_worth_room ? means_.most_kept : kFullProtection);
     const auto up_to = [&](const Protection& most) {
       const Protection counted = weakest(wanted, most);
       return Level(counted.workers, counted.racks);

@@ -99,6 +99,57 @@ TEST(SpareRoom, SavesKeepTheSecondRackThatHangsOnADrainedWorker) {
   }
 }
 
+TEST(SpareRoom, ADrainAfterUnevenGrowthCostsNoRack) {
+  for (const auto& [racks, more, drained] :
+       {std::tuple("aabbccddeeff", 3, Range{2, 3}), {"aaaaabbbbbcccccdddddeeeee", 12, {5, 15}}}) {
+    WideJob run(racks, 8);
+    add(run, more, "a");
+    run.world.run_for(30);
+    run.drain(drained);
+    run.stop(drained);
+    run.world.run_for(30);
+    EXPECT_EQ(run.protection()["racks"], 2) << racks;
+  }
+}
+
+TEST(SpareRoom, ADrainAfterUnevenGrowthWaitsIfTheOtherRacksAreTooFew) {
+  WideJob run("aabbccddeeff", 8);
+  add(run, 3, "a");
+  run.world.run_for(30);
+  for (Index n = 4; n < 12; ++n) run.world.ask("drain", run.world.machine(n).info.name);
+  run.world.run_for(60);
+  EXPECT_EQ(run.protection()["racks"], 2);
+  EXPECT_THAT(run.world.leader().workers().dump(), testing::HasSubstr("draining"));
+}
+
+TEST(SpareRoom, SavesAfterADrainHaveFewerDataFragmentsIfTheSecondRackTakesThat) {
+  for (const auto& [racks, drained] : {std::pair("aabbccddeeff", Range{2, 3}),
+                                       {"aaaaaaaabbbbbbbbccccccccddddddddeeeeeeee", {8, 24}}}) {
+    WideJob run(racks, 4, kEndless);
+    const Json before = run.protection();
+    ASSERT_EQ(before["racks"], 2);
+    run.world.ask("pause", run.job);
+    run.world.run_until(run.job, "paused", 30);
+    run.drain(drained);
+    run.stop(drained);
+    run.world.ask("resume", run.job);
+    expect_new_saves_to_survive(run, 2);
+    EXPECT_EQ(run.protection(), before);
+  }
+}
+
+TEST(SpareRoom, ASaveAtRestRegainsItsSecondRackOnceALostWorkerIsRemoved) {
+  WideJob run("aabbccddeeff", 4, kEndless);
+  run.stop({11, 12});
+  run.world.run_for(20);
+  run.world.ask("pause", run.job);
+  run.world.run_for(30);
+  run.world.ask("drain", "w0011");
+  run.world.run_until([&] { return run.fallbacks().empty(); }, 60);
+  EXPECT_EQ(run.protection()["racks"], 2);
+  EXPECT_EQ(run.world.ask("remove", "w0011").status, 200);
+}
+
 TEST(SpareRoom, TheTwentyFourthWorkerCostsNoRack) {
   WideJob run("aaaaaaabbbcccdddeeeffgg", 4, kEndless);
   ASSERT_EQ(run.protection()["racks"], 2);
@@ -137,6 +188,9 @@ TEST(SpareRoom, RepairsRegainTheRacksThatOnlyItGives) {
   WideJob run(25, 8, 10, 5);
   add(run, 45, run.world.machine(0).info.rack);
   for (Index n = 1; n < 25; n += 5) run.stop({n, n + 2});
+  run.world.run_for(60);
+  EXPECT_EQ(run.protection()["racks"], 2);
+  for (Index n = 3; n < 25; n += 5) run.stop({n, n + 1});
   run.world.run_for(60);
   ASSERT_EQ(run.protection()["racks"], 1);
   for (auto& [name, machine] : run.world.machines.all) {

@@ -66,7 +66,8 @@ Protection asked_despite_drains(const Cluster& cluster, Index had) {
   const Index size = size_of(cluster);
   const bool is_made_small = size < kNodesForWideCode && std::ssize(nodes) >= kNodesForWideCode;
   if (std::ssize(nodes) > size && !is_made_small)
-    asked.racks = std::max(asked.racks, std::min(best_protection(nodes).racks, asked.workers));
+    asked.racks = std::max(
+        asked.racks, std::min(best_with_spare_room(cluster, nodes, had).racks, asked.workers));
   return asked;
 }
 
