@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
-#include "leader/world.hpp"
+#include "leader/weak_saves.hpp"
 
 namespace millrace::model {
 namespace {
@@ -42,6 +43,30 @@ TEST(Shares, AJobThatOutgrowsItsSharePausesAloneAndGoesOnOnceThereIsRoom) {
   EXPECT_EQ(world.status(recording)["state"], "paused");
   set_disks(Index{16} << 30);
   world.run_until(recording, "finished", 200);
+}
+
+TEST(Shares, TheReserveIsNoPartOfAJobsShare) {
+  World world(4, 1);
+  const JobId job = world.submit(with_planes(400));
+  world.run_for(10);
+  for (auto& [name, machine] : world.machines.all) {
+    machine.info.disk_bytes = Index{1} << 30;
+    leave_room(machine, machine.info.disk_bytes / 80);
+  }
+  world.run_until(job, "paused", 90);
+  EXPECT_THAT(world.status(job).value("reason", ""), HasSubstr("share of the disk"));
+  EXPECT_EQ(world.status(job)["saved_step"], world.status(job)["step"]);
+}
+
+// Expected to fail. Disks that are so full are left to the saves.
+TEST(Shares, KnownIssueAJobPausesBeforeItUsesUpTheRoomThatOtherFilesHaveLeft) {
+  World world(4, 1);
+  const JobId job = world.submit(with_planes(400));
+  world.run_for(10);
+  for (auto& [name, machine] : world.machines.all) leave_room(machine, 1000);
+  world.run_for(20);
+  const std::string state = world.seen[job].state;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, "paused"), "running");
 }
 
 TEST(Shares, AJobThatHasJustCrashedSavesItsShownStepsBeforeItWaitsForTheCoordinatorsDisks) {

@@ -6,7 +6,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "planning/kept_data.hpp"
-#include "saving/copy.hpp"
+#include "saving/copy_file.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -116,9 +116,9 @@ double owed_to_others(const Cluster& cluster, const Job& job, std::string_view h
 
 bool fits(const Cluster& cluster, const Job& job, const Worker& worker, double more, Index free) {
   const double kept = on_host(job.kept.by_host, worker.host());
-  return kept + more <= kKeptShareOfDisk * (kept + static_cast<double>(free)) &&
-         more + owed_to_others(cluster, job, worker.host(), kept + more) <=
-             static_cast<double>(free);
+  const auto room = static_cast<double>(room_for_copies(free, worker.info().disk_bytes));
+  return kept + more <= kKeptShareOfDisk * (kept + room) &&
+         more + owed_to_others(cluster, job, worker.host(), kept + more) <= room;
 }
 
 // Whether enough other workers have room for as much more.
