@@ -337,7 +337,7 @@ def test_a_pack_outlasts_an_allocation_that_slurm_ends_at_any_of_its_steps(
         end, packed = 40 + last_step, read_summary(out / "results")["steps"]
         script = allocation("no case", out, "2h", "--steps", str(end), LAST_STEP=str(last_step))
         status = status_of(script)
-        process_groups.kill([script.pid])
+        process_groups.kill(groups_with(f"STATE={tmp_path}"))
         assert packed <= read_summary(out / "results")["steps"]
     assert last_step > 9 and status == 0 and read_summary(out / "results")["steps"] == end
 
