@@ -17,11 +17,11 @@ Index most_fragments_on_a_worker(const Manifest& manifest) {
   return most;
 }
 
-// The counts of data fragments with which the last save has ever been sent.
+// The counts of data fragments with which the last save has ever been sent. A whole copy has 0.
 std::set<Index> codes_written(const WideJob& run) {
   std::set<Index> codes;
   for (const auto& [node, copy] : run.world.store.written.at(run.manifest().id))
-    if (copy.data_fragments > 0) codes.insert(copy.data_fragments);
+    codes.insert(copy.data_fragments);
   return codes;
 }
 
@@ -251,7 +251,7 @@ TEST(SpareRoom, TightDisksThatAllFillForAMomentGetASaveInOneCode) {
     world.run_until(run.job, "paused", 30);
     EXPECT_EQ(world.status(run.job)["attempt"], 1);
     EXPECT_EQ(world.seen[run.job].saved_step, world.seen[run.job].step);
-    EXPECT_THAT(codes_written(run), testing::ElementsAre(kWideCode.data)) << seconds_for_each;
+    EXPECT_THAT(codes_written(run), testing::ElementsAre(0, kWideCode.data)) << seconds_for_each;
   }
 }
 
@@ -266,7 +266,7 @@ TEST(SpareRoom, KnownIssueTightDisksThatEmptySlowlyGetASaveInOneCode) {
   world.ask("pause", run.job);
   world.run_until(run.job, "paused", 60);
   const std::set<Index> codes = codes_written(run);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(codes, testing::ElementsAre(kWideCode.data)), "codes");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(codes, testing::ElementsAre(0, kWideCode.data)), "codes");
 }
 
 TEST(SpareRoom, ASaveOnTightDisksDoesNotWaitForEverForOneThatStaysFull) {
