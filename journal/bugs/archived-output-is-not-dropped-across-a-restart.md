@@ -12,5 +12,4 @@ list, and a lost disk is not on it.
 `IsNotWhatWentWithADisk` forbids. The list is now [stored with the records](export-waits-for-what-was-archived-since-a-backup.md),
 which mends the later leader.
 
-**Test.** One case of `test_a_backup_exports_a_job_that_has_been_archived_since` in `tests/system/test_restores.py` is
-expected to fail.
+**Test.** `test_a_backup_exports_a_job_that_has_been_archived_since` in `tests/system/test_restores.py`. What is left is `ArchivedSince.KnownIssue`.

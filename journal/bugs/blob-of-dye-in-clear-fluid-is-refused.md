@@ -6,7 +6,7 @@
 
 **Cause.** The fix for unwritten pencils took any zeros far from the rest for a hole.
 
-**Fix.** They count as one only if they are the lesser part of the field. The same tester saw a sawtooth and a noisy
+**Fix.** They count as one only if they are the lesser part of the field. The same testing model saw a sawtooth and a noisy
 sharp front refused as breaking off. That was [fixed later](small-unwritten-part-of-a-start.md).
 
 **Test.** `test_scalars_that_are_rightly_zero_in_parts_are_taken` in `tests/system/test_foreign_starts.py`.

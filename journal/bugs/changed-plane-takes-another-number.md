@@ -8,7 +8,7 @@ in an export of the rest. After a second `run` had changed a plane, `inflow` wro
 **Cause.** Numbers were given out as planes were first met in a folder.
 
 **Fix.** The job remembers every plane that it has had, and files are numbered by that list, so a name means one plane
-in every folder. `inflow` by default passes over a plane that ended early. The tester also expected a changed plane to
+in every folder. `inflow` by default passes over a plane that ended early. The testing model also expected a changed plane to
 take over `x_1.h5`. I did not follow that: it would rename an archive's only copy, and two folders of one job would
 again differ in what `x_1.h5` holds. Changed probes have always gone to a new file, and the manual now says the same of
 planes.

@@ -6,7 +6,7 @@
 
 **Cause.** No note was written for it.
 
-**Fix.** The note names the job whose data the others cannot protect as well, and says what to do. The tester's script
+**Fix.** The note names the job whose data the others cannot protect as well, and says what to do. The testing model's script
 asks for `drained` there, which I did not follow. With two disks that have room, no placement without that worker
 survives three losses, so `drained` would be the false claim of [the related bug](drained-although-protection-fell.md).
 The worker becomes `drained` once there is room, or can be stopped and removed.

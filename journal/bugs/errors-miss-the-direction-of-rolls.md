@@ -6,7 +6,5 @@
 
 **Cause.** The rolls choose x or z and stay. Each run's mean and error are right for its own direction, where they cover 95%.
 
-**Fix.** None. A run's samples hold nothing of a state that it never visits. In a square box symmetry would tell, but a user may want
-just one direction, and in any other box nothing does. The manual says what an error covers, which is less than it promised.
-
-**Test.** `test_seeds_whose_rolls_lie_differently_agree_within_their_errors` in `tests/system/test_convergence.py` is expected to fail.
+**Fix.** None at first. A run's samples hold nothing of a state that it never visits. In a square box symmetry would tell, but a user may want
+just one direction, and in any other box nothing does. Such errors are [now withheld](convection-errors-ignore-the-rolls-direction.md), and that page has the test.

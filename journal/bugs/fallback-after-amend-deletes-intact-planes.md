@@ -11,7 +11,7 @@ goes back while machines are merely away.
 
 **Fix.** A fallback is marked once no attempt would record its steps as they were recorded. The job then waits for its
 machines. Only `resume --new-realisation` makes it go on from the fallback, with a break, and whatever is left of the
-old output stays. The tester's second case, in which the worker never returns, therefore needs that order.
+old output stays. The testing model's second case, in which the worker never returns, therefore needs that order.
 
 **Test.** `WeakSaves.AfterAChangeOfOutputOnlyAUserCanMakeTheJobGoBack`.
 

@@ -8,7 +8,7 @@ copy came up first, and the job let the new copies go. When that one disk died, 
 **Cause.** Going forward weighed the two sets on the workers that were up.
 
 **Fix.** It waits while the newest save of the replay is readable only with machines that are down. Weighing snapshots
-on all listed workers instead was rejected: a dead worker that was never removed would outweigh a sound copy. The tester
+on all listed workers instead was rejected: a dead worker that was never removed would outweigh a sound copy. The testing model
 left a lead: the same weighing happens when a replay catches up.
 
 **Test.** `WeakSaves.WhatWasMadeAgainIsKeptWhileItsWorkersAreOnlyOff`.

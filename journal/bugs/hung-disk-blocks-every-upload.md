@@ -7,7 +7,7 @@
 **Cause.** The coordinator dropped the names of the holders that had failed, so every try had the same placement.
 
 **Fix.** The owner's refusal names them, and the coordinator tells the leader. The next try avoids them, or the owner if
-it was that which did not answer. The tester's case takes 21 s.
+it was that which did not answer. The testing model's case takes 21 s.
 
 **Test.** `test_an_upload_goes_round_a_disk_that_hangs` in `tests/system/test_sick_disks.py`, which fails on 78634f5.
 

@@ -8,7 +8,7 @@
 **Cause.** Only an error ended a save, and a hung disk gives none.
 
 **Fix.** A worker that is late with its shard, or on which a copy has failed, tries its disk with a small file on a
-thread of its own. After 30 s without an answer the disk counts as full, and the job leaves it. The tester's case saves
+thread of its own. After 30 s without an answer the disk counts as full, and the job leaves it. The testing model's case saves
 again after 41 s.
 
 I decided against a plain deadline on the save, which would have rolled back a job whose link was only slow, and against

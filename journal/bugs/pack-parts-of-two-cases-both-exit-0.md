@@ -9,10 +9,8 @@ and was counted. `unpack` refused the two.
 
 **Fix.** A pack's part says which edition of the case it was given, and a forgotten one is counted only if that is still the job's.
 
-**Still open.** Another model changed the case back before the report arrived, and both parts exited 0 again. The transfer would have to
-keep its own edition, which was not tried.
+Another model then changed the case back before the report arrived, and both parts exited 0 again. That was mended later.
 
-**Test.** `Transfers.APartOfAPackThatWasForgottenIsNotCountedOnceTheCaseHasChanged`. `KnownIssueItIsCountedIfTheCaseHasChangedBack` is
-expected to fail.
+**Test.** `Transfers.APartOfAPackThatWasForgottenIsNotCountedOnceTheCaseHasChanged`, and `NorIsItCountedIfTheCaseHasChangedBack`.
 
 **Cost.** None. If the parts share a folder, running them again needs that folder removed first, as their message then says.

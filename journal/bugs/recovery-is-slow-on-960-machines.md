@@ -32,7 +32,7 @@ That is not fixed. In a profile of the slowest run, about 2 s went on encoding t
 still leave the solvers too little, so neither was tried. Survivors would have to be sent only what has changed, which changes the protocol.
 
 **Test.** In the simulation, `TheLeaderWaitsNoLongerToRecoverAJobOfNineHundredAndSixtyWorkers` and `NorOneOfNearlyFourThousand` show that the
-leader's own waits after a crash are under 3 s at both sizes. `Scale.KnownIssueARecoverySendsEachSurvivorTheWholeGrid` counts an order's bytes, and is expected to fail.
+leader's own waits after a crash are under 3 s at both sizes. `Scale.ARecoveryCostsTheLeaderNoMoreMessagesOrBytesInALargerJob` counts an order's bytes.
 The whole would take that many machines.
 
 **Cost.** None.

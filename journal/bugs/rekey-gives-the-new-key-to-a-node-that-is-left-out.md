@@ -16,7 +16,7 @@ The first version wrote the names as they were, and one with a space would have 
 
 **Test.** `test_the_next_leader_leaves_out_the_same_nodes_and_an_old_key_is_then_refused`, and the test of a stalled change.
 
-**Cost.** A coordinator that was left out needs a copy of `node.key`, as a worker does. One gap remains: whoever has the old key
-can join under another name before the change ends. A list of the workers that were present at the start would lock out new
+**Cost.** A coordinator that was left out needs a copy of `node.key`, as a worker does. One gap remained: whoever had the old key
+could join under another name before the change ends. A list of the workers that were present at the start would lock out new
 machines for as long as a change is stalled, and would not stop one that joined just before. It takes a secret for each machine.
-`test_a_worker_that_is_left_out_cannot_fetch_the_key_under_another_name` is expected to fail.
+A later fix stops those that join during the change: `test_a_worker_that_is_left_out_cannot_fetch_the_key_under_another_name`.

@@ -10,7 +10,7 @@ heard. A leader's last commit can reach one worker alone. If the order came befo
 **Fix.** The order waits until 3 s after the first refutation, by when every running worker has called.
 
 **What lost.** A slack in time does not work, since commits can be any time apart. Recalling a worker that has nothing to delete would
-throw away the only evidence of newer records. The first fix (f916d989) let the leader apply the order to the whole lost term. A tester's
+throw away the only evidence of newer records. The first fix (f916d989) let the leader apply the order to the whole lost term. A testing model's
 script for another bug showed that this deletes a finished job's save on the word of one retired worker, so it was taken back.
 So a worker that was off, and has seen more than any other, still stops the cluster.
 

@@ -41,4 +41,4 @@
 | `sole-survivor` gets no quorum while a lost coordinator that comes earlier in the list stays off | The manual has all started. The voters are fixed beforehand, since too many empty ones could elect one of themselves |
 | A backup that is copied over a data folder keeps `dropped-keys`, so the backup's key is refused | By reading. The manual puts the copy in the folder's place, and the refusal names the key |
 | A word that a worker has deleted an archived dataset lapses after 3 s without a call. Over 1,200 workers call less often, so the words of all holders may never stand together | [Fixed](../bugs/word-of-a-deletion-lapses-between-heartbeats.md) |
-| In a rolling upgrade from 8c6f2072, a cluster that was once restored or copied leaves the first restarted coordinator out | Shown by a tester, and left. That build was never released, and its greeting names no circle. Restarting the second makes a quorum, and nothing is lost. 0.4.0 has another protocol, so all its nodes stop for the upgrade |
+| In a rolling upgrade from 8c6f2072, a cluster that was once restored or copied leaves the first restarted coordinator out | Shown by a testing model, and left. That build was never released, and its greeting names no circle. Restarting the second makes a quorum, and nothing is lost. 0.4.0 has another protocol, so all its nodes stop for the upgrade |

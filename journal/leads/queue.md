@@ -30,4 +30,4 @@ Two of 380 new schedules of `QueueSchedules` failed.
   of them was resized to three, with two workers idle, and did not get the sixth back. `Round::to_grow_on` judges only at the moment of
   growth, which is all that the manual promises; the oracle asks for more, and was left as it is. Recording the growth as passing the
   queue would stop the whole job for one worker. A cure needs a new kind of stop that shrinks a job, and its earlier count in the stored
-  record. `Standing.KnownIssueAJobThatGrewMakesWayOnceTheHeadAsksForFewer` is expected to fail, and shows that `resize` ends the wait.
+  record. It has since been fixed: `Standing.AJobThatGrewMakesWayOnceTheHeadAsksForFewer`.

@@ -65,8 +65,7 @@ behind it. A smaller cluster is still reckoned without any draining worker, thou
 Seed 101014 of `ClaimNoMoreProtectionThanTheDisksGive` says that a protection of 0 is overstated, and is not settled. A worker restarted
 without a fragment and then went silent, so its copy could not be checked. A new leader had suspected it for 15 s when the audit's 24 s ran out.
 The audit's other allowances begin again under a new leader, and this one does not. It was left as it is.
-That seed now passes, though nothing was done about it. `UnconfirmedCopies.KnownIssueALossIsShownInTimeThoughTheLeaderChanges` plays those events directly,
-and is expected to fail. The loss is shown as soon as the new leader gives the worker up, and no leader could know of it sooner.
+That seed now passes, though nothing was done about it. `UnconfirmedCopies.ALossIsShownInTimeThoughTheLeaderChanges` plays those events directly. The loss is shown as soon as the new leader gives the worker up, and no leader could know of it sooner.
 
 ## Fallbacks
 

@@ -5,4 +5,3 @@
 - A check of the leader's heap for each dataset of probes passes or fails by chance. A first export allocates about 0.1 MB, which hides what
   `archive` frees. After such an export, 83ddbbc3 frees 182 bytes for each shard and 8c6f2072 frees 262, and both fail. The check also takes
   each dataset for one save, though joins leave 12 to 22 of over 100. Counted by saves it passes. A run of 800 saves timed out on a busy machine.
-- `a_later_key_does_not_outvote` once saw `nodes` blame a restored coordinator. The cause is not known, so that test is expected to fail now and then.
