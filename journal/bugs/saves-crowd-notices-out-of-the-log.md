@@ -17,7 +17,7 @@ only later, and would store 300 lines with every save.
 
 **Cost.** A script that selects these lines by the kind `save` or `attempt` must name the new kinds.
 
-**Wrong guess.** That this is what CI met. In the logs of eight runs, only one event follows "joined again", so that
-failure is unexplained. The line comes about 50 s into a wait of 120 s, of which 30 s are the leader's own delay. Ten runs
-under load passed, and so did two with less output, in which the new kept copy was made before the old save was fetched.
-If it fails again, the report has the end of each node's log.
+**Wrong guess.** That this is what CI met. In the logs of eight runs, only one event follows "joined again".
+[The notice was never given](a-check-hides-that-records-were-joined-again.md).
+
+**Left.** The two notices that a fallback gives up room keep the kind `save`. On tight disks they can come with every save, and would crowd out losses.

@@ -24,7 +24,7 @@ void expect_a_copy_to_be_known(bool is_in_place, std::chrono::seconds age) {
   EXPECT_FALSE(is_a_copy(restored, read_disk_record(site).value()));
 
   // As `cp -a` does, and as if it were that much later still.
-  std::this_thread::sleep_for(30ms);
+  if (age.count() == 0) std::this_thread::sleep_for(30ms);
   std::filesystem::copy_file(file, copy.path() / "disk.json");
   std::filesystem::last_write_time(copy.path() / "disk.json",
                                    std::filesystem::last_write_time(file) - age);

@@ -136,6 +136,18 @@ TEST_F(KeptCopies, RoutineEventsCrowdNoNoticeOfALossOrARepairOutOfTheLog) {
     EXPECT_THAT(log, testing::HasSubstr(notice));
 }
 
+TEST_F(KeptCopies, RecordsAreToldToBeJoinedAgainThoughACheckFindsThemBeforeTheirReport) {
+  finish_while_the_target_is_down();
+  for (auto& [name, machine] : world_.machines.all) {
+    std::erase_if(machine.disk, [](const CopyId& copy) { return term_that_joins(copy.dataset); });
+    machine.inventory_changed = machine.withholds_joins = true;
+  }
+  target_.denies_until = 0;
+  world_.run_for(1500);
+  expect_whole();
+  EXPECT_THAT(world_.leader().logs(job_)->at("events").dump(), HasSubstr("has been joined again"));
+}
+
 TEST_F(KeptCopies, RecordsThatAnEarlierReleaseJoinedAreComputedAgain) {
   finish_while_the_target_is_down();
   for (const DatasetId& id : world_.store.kept) {

@@ -90,6 +90,7 @@ struct Machine {
   bool has_refused = false;             // a copy, since it filled
   Index foreign_bytes = 0;              // of other programs' files
   Index stored_bytes = 0;               // the part of those that it reports as copies
+  bool withholds_joins = false;         // it writes their shards, but does not yet report them
   bool crashes_solvers = false;
   bool flips_a_bit = false;      // in its next step, and no check sees that
   std::optional<Symptom> errs;   // likewise, but it shows at once

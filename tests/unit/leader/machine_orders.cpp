@@ -169,7 +169,8 @@ std::optional<Heartbeat> Machines::heartbeat(Machine& machine) {
   for (const Solver& solver : machine.solvers)
     beat.ranks.emplace_back(solver.report).seconds = now_ - solver.began;
   for (const auto& [id, repair] : machine.repairs)
-    if (repair.second) beat.repairs.push_back({id, *repair.second});
+    if (repair.second && (repair.first.parts.empty() || !machine.withholds_joins))
+      beat.repairs.push_back({id, *repair.second});
   for (const DatasetId& id : machine.to_list) {
     Listing& listing = beat.listings.emplace_back(Listing{id});
     for (const CopyId& copy : machine.disk)

@@ -4,6 +4,7 @@
 #include "cluster/leader/data/join_manifests.hpp"
 #include "cluster/leader/data/rewrites.hpp"
 #include "cluster/leader/data/save_points.hpp"
+#include "cluster/leader/state/events.hpp"
 #include "saving/rebuilding.hpp"
 
 namespace millrace::leader {
@@ -116,6 +117,10 @@ void note_splitting(Cluster& cluster, const JobId& job) {
   cluster.jobs.at(job).splitting_until = cluster.now + kSplittingSeconds;
 }
 
+void tell_of_rejoining(Cluster& cluster, const DatasetId& joined) {
+  tell(cluster, cluster.jobs.at(joined.job), "data", joined.text() + " has been joined again");
+}
+
 void tend_splits(Cluster& cluster) {
   for (const auto& [id, job] : cluster.jobs)
     for (const DatasetId& part : missing_records(cluster, id))
@@ -127,6 +132,10 @@ void tend_splits(Cluster& cluster) {
     const bool goes_on =
         part != nullptr && part->next.kept &&
         (is_rejoined ? entry->second.since == cluster.now : part->next.era != cluster.era);
+    // A check may find their new files before the workers report them.
+    if (!goes_on && is_rejoined && entry->second.rewrite && part != nullptr && part->next.kept &&
+        !is_unreadable(*part))
+      tell_of_rejoining(cluster, part->id());
     if (!goes_on) end_try(cluster, entry->second);
     entry = goes_on ? std::next(entry) : cluster.splits.erase(entry);
   }

@@ -10,6 +10,8 @@ namespace millrace::leader {
 // For the next few seconds, clients do better to wait than to read the job's records.
 void note_splitting(Cluster& cluster, const JobId& job);
 
+void tell_of_rejoining(Cluster& cluster, const DatasetId& joined);
+
 void tend_splits(Cluster& cluster);
 
 }  // namespace millrace::leader

@@ -4,8 +4,8 @@
 #include "cluster/leader/data/kept_copies.hpp"
 #include "cluster/leader/data/rewrites.hpp"
 #include "cluster/leader/data/save_points.hpp"
+#include "cluster/leader/data/splits.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
-#include "cluster/leader/state/events.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -62,7 +62,7 @@ void write_shards(Cluster& cluster, Job& rebuild, Dataset& joined,
   if (const std::optional<DatasetRecord> made = take_if_made(cluster, *work.rewrite)) {
     take_new_copies(cluster, joined, *made);
     cluster.touch(joined.id());
-    tell(cluster, rebuild, "data", fmt::format("{} has been joined again", joined.id().text()));
+    tell_of_rejoining(cluster, joined.id());
   } else if (begin_shards(cluster, rebuild, *work.rewrite, contents)) {
     return;
   } else if (++work.tries % kMostTries == 0) {
