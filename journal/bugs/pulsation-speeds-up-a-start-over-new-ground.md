@@ -22,6 +22,8 @@ Any other start is stopped as it is without a pulsation. Over seven kinds of gro
 | Giving back at most the pulsation's swing | A strong pulsation would still speed the start up |
 | Having the conversion say whether the ground is the same | A file is converted by the client, so the request and the protocol would change |
 
+[A moved dyke](pulsation-speeds-up-a-start-over-a-moved-dyke.md) needed more.
+
 **Test.** `test_new_ground_stops_a_start_alike_under_a_faint_pulsation`.
 
 **Cost.** A branch onto other cells cannot be told from one over new ground, and again meets phase 0 only roughly: 0.41 for 0.31 over a dyke.

@@ -258,10 +258,8 @@ bool can_take(const WayBack& way_back, const Case& parent, double time, const Ca
     for (const int n : {0, 1})
       bulk[n] += way_back.changes.at(j)[n] * parent.grid.dy(j) / height_of(parent.grid);
   // The gradient changes the swing, friction does by at most as much, and rotation turns it.
-  const auto [u, w] = swing_of_bulk(parent, time);
-  const double swing = norm(InPlane{u.real(), u.imag()}) + norm(InPlane{w.real(), w.imag()});
-  const double rate = 2 * (std::abs(drives_of(parent).pulsation->amplitude) +
-                           std::abs(parent.flow.rotation[1]) * swing);
+  const double rate = 2 * std::abs(drives_of(parent).pulsation->amplitude) +
+                      std::abs(parent.flow.rotation[1]) * range_of_swing(parent, time);
   return norm(bulk) <= rate * std::abs(time - way_back.time);
 }
 

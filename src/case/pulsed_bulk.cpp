@@ -72,6 +72,11 @@ std::array<Complex, 2> swing_of_bulk(const Case& settings, double time) {
   return swing_under(root_between(least, least + std::abs(pulsation.amplitude), excess));
 }
 
+double range_of_swing(const Case& settings, double time) {
+  const auto [u, w] = swing_of_bulk(settings, time);
+  return 2 * (norm(InPlane{u.real(), u.imag()}) + norm(InPlane{w.real(), w.imag()}));
+}
+
 double pulse_over_viscosity(const Case& settings) {
   constexpr double kInviscid = 1e18;
   return std::min(drives_of(settings).pulsation->frequency() / settings.flow.viscosity, kInviscid);

@@ -14,6 +14,9 @@ bool stays_laminar(const Case& settings);
 // times exp(i phase).
 std::array<std::complex<double>, 2> swing_of_bulk(const Case& settings, double time);
 
+// The most that u and w together then differ between two phases.
+double range_of_swing(const Case& settings, double time);
+
 // The pulsation's frequency over the viscosity. It is finite.
 double pulse_over_viscosity(const Case& settings);
 

@@ -6,6 +6,7 @@
 #include "case/drives.hpp"
 #include "case/ground_steps.hpp"
 #include "case/precision.hpp"
+#include "case/pulsed_bulk.hpp"
 #include "case/scales.hpp"
 #include "grid/view_sums.hpp"
 #include "stepping/columns.hpp"
@@ -334,17 +335,21 @@ void Integrator<Real>::stop_in_ground() {
   const StageTask task = stage_to_stop_in_ground(history_.time, step_size_.longest());
   measured_ = true;  // since this is not yet the flow of step 0
   // What has brought a stored start to a pulsation's phase was added to the ground too. The fluid
-  // must take that part over, as it does under a flow rate. But new ground stops the flow itself.
-  const bool keeps_bulk = settings.initial.is_stored() && drives_of(settings).pulsation &&
-                          has_felt_ground(block, *ground_of(settings), now_.fluctuations[kU]);
+  // must take that part over, as it does under a flow rate. That is never more than the swing. But
+  // new ground stops the flow itself.
+  const bool keeps_bulk =
+      settings.initial.is_stored() && drives_of(settings).pulsation &&
+      has_felt_ground(block, *ground_of(settings), now_.fluctuations[kU], now_.fluctuations[kV]);
   const MeanFlow given = now_.means;
+  const double most = keeps_bulk ? range_of_swing(settings, history_.time) : 0;
+  InPlane added{};
   for (int pass = 0; pass < kPassesToStopInGround; ++pass) {
     predict({&task, 1}, now_, now_, {other_, 1, kTakeP}, task.dt);
     if (step_size_.is_runaway(peaks_.speed)) blow_up();
     correct();
     std::swap(now_, other_);
     if (!keeps_bulk) continue;
-    restore_bulk(settings, given, now_.means);
+    restore_bulk(settings, given, most, added, now_.means);
     stepper_.fill_ghosts(now_, pressures_.p, history_.time);
   }
   // Those passes drain a thin wall only slowly. Whole steps do it far sooner, since they keep their

@@ -6,9 +6,11 @@
 
 namespace millrace::inline stepping {
 
-// Whether `u` varies far less within the ground than beside it. Whatever has been added to whole
-// planes does not count. Every rank calls it, and gets the same answer on any layout.
+// Whether the flow varies far less within the ground than from there to the points next to it.
+// Whatever has been added to whole planes does not count. All ranks call it, and agree on any
+// layout.
 template <class Real>
-bool has_felt_ground(const Block& block, const Ground& ground, const BasicView<Real>& u);
+bool has_felt_ground(const Block& block, const Ground& ground, const BasicView<Real>& u,
+                     const BasicView<Real>& v);
 
 }  // namespace millrace::inline stepping

@@ -1,5 +1,7 @@
 #include "stepping/mean_shifts.hpp"
 
+#include <algorithm>
+
 namespace millrace::inline stepping {
 namespace {
 
@@ -30,7 +32,8 @@ double restore_momentum(const SweepTables& tables, const SweepTotals& totals, do
   return added;
 }
 
-void restore_bulk(const Case& settings, const MeanFlow& wanted, MeanFlow& means) {
+void restore_bulk(const Case& settings, const MeanFlow& wanted, double most, InPlane& added,
+                  MeanFlow& means) {
   const Grid& grid = settings.grid;
   wanted.verify();
   means.verify();
@@ -38,7 +41,10 @@ void restore_bulk(const Case& settings, const MeanFlow& wanted, MeanFlow& means)
     if (c == kU && settings.flow.bulk_velocity) continue;
     double shortfall = 0;
     for (Index j = 0; j < grid.ny(); ++j) shortfall += grid.dy(j) * (wanted[c][j] - means[c][j]);
-    for (double& mean : means[c].inside()) mean += shortfall / height_of(grid);
+    double& so_far = added[c == kU ? 0 : 1];
+    const double more = std::clamp(shortfall / height_of(grid), -most - so_far, most - so_far);
+    for (double& mean : means[c].inside()) mean += more;
+    so_far += more;
   }
   means.seal();
 }

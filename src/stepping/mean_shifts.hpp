@@ -11,8 +11,9 @@ double restore_momentum(const SweepTables& tables, const SweepTotals& totals, do
                         MeanFlow& means);
 
 // Adds the uniform flow that gives `means` the bulk velocity of `wanted`, along each axis that has
-// no flow rate. Both are sealed.
-void restore_bulk(const Case& settings, const MeanFlow& wanted, MeanFlow& means);
+// no flow rate. Both are sealed. `added` sums that over calls, and is kept within `most` of 0.
+void restore_bulk(const Case& settings, const MeanFlow& wanted, double most, InPlane& added,
+                  MeanFlow& means);
 
 // Takes back what the last stage made of each scalar.
 void restore_scalars(const SweepTables& tables, const SweepTotals& totals, MeanFlow& means);

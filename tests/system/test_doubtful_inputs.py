@@ -1,5 +1,6 @@
 """Where a start or a table can be taken in two ways, nothing is changed on a guess."""
 
+import h5py
 import numpy as np
 import pytest
 
@@ -122,6 +123,27 @@ def test_new_ground_stops_a_start_alike_under_a_faint_pulsation(tmp_path, parent
                     surface={"shape": "cubes", "height": 0.625, "spacing": [2.0, 0]})
         for name, own in (("steady", flow), ("pulsating", faint)))
     assert np.abs(pulsating["u"] - steady["u"]).max() < 1e-4
+
+
+@pytest.mark.parametrize("moved_to, amplitude", [(70, 1e-6), (70, 0.1), (10, 1e-6)])
+def test_a_pulsation_gives_back_no_flow_that_a_dyke_stops(tmp_path, moved_to, amplitude):
+    """Where the dyke stays, the field has been given a uniform flow by hand."""
+    def dyke(cell):
+        with h5py.File(tmp_path / f"{cell}.h5", "w") as file:
+            file["height"] = np.roll(np.tile([0.25] * 4 + [0] * 92, (4, 1)), cell, 1)
+        return {"path": f"{cell}.h5"}
+    tables = {"grid": {"size": [6.0, 1.0, 1.0], "cells": [96, 16, 4]}, "walls": OPEN["walls"]}
+    flow = {"viscosity": 0.02, "pressure_gradient": 0.06}
+    final_field(tmp_path / "parent", **tables, flow=flow, surface=dyke(10),
+                initial={"kind": "laminar"}, time={"end_time": 1.0})
+    with h5py.File(tmp_path / "parent" / "final.h5", "r+") as file:
+        file["u"][...] += 0.3 * (moved_to == 10)
+    steady, pulsating = (
+        final_field(tmp_path / name, **tables, flow=flow | more, surface=dyke(moved_to),
+                    initial=after("parent") | {"scale": 1}, time={"steps": 1, "dt": 1e-6})
+        for name, more in (("steady", {}),
+                           ("pulsating", {"pulsation": {"amplitude": amplitude, "period": 4.0}})))
+    assert np.abs(pulsating["u"] - steady["u"]).max() < 1e-5
 
 
 def test_all_rows_of_a_block_have_names_or_none(tmp_path):
