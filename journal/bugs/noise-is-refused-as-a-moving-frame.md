@@ -7,9 +7,13 @@
 **Cause.** A slip at the wall was compared with 0.1% of the speed, and not with the scatter that noise gives a plane's mean.
 Polynomials of many degrees were thought never to agree on noise, but they do by chance.
 
-**Fix.** A slip must also be ten times that scatter, which is over four standard errors at the wall. The scatter comes from the
-differences between neighbours along x in the lowest plane, so the streaks of a real flow add little. None of 300 such fields is now refused.
+**Fix.** A slip must also be ten times that scatter at the wall. Each point's values are led to the wall by a parabola, which leaves
+nothing of a real flow's eddies. The scatter is then taken from the means of 4 x 4 patches of that plane.
 
-**Test.** `test_white_noise_is_no_moving_frame_and_hides_none`.
+**Wrong guess.** The scatter first came from the differences between neighbours, which is right only for white noise. Another model found that
+noise which was smoothed over two cells was still refused for 7 of 8 seeds. The lowest plane's whole rms would hide slow frames under real streaks.
 
-**Cost.** A frame within that limit goes unnoticed: 3% of the speed in the first case above, and far less on larger planes.
+**Test.** `test_white_noise_is_no_moving_frame_and_hides_none` and `test_smooth_noise_is_no_moving_frame_and_hides_none`.
+
+**Cost.** A frame within that limit goes unnoticed. That is about 1.4 times the rms of white noise on 16 x 16 cells, and less on larger planes.
+For smooth noise it is up to 2.5 times.

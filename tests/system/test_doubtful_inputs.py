@@ -4,7 +4,7 @@ import h5py
 import numpy as np
 import pytest
 
-from cluster import millrace, read_summary
+from cluster import millrace, read_summary, write_case
 from foreign_fields import final_field
 from test_cans_starts import require_no_guessed_frame, state_frame, write_cans
 from test_continued_flows import pulsed
@@ -144,6 +144,26 @@ def test_a_pulsation_gives_back_no_flow_that_a_dyke_stops(tmp_path, moved_to, am
         for name, more in (("steady", {}),
                            ("pulsating", {"pulsation": {"amplitude": amplitude, "period": 4.0}})))
     assert np.abs(pulsating["u"] - steady["u"]).max() < 1e-5
+
+
+@pytest.mark.parametrize("hole", [np.s_[:0], np.s_[10:12, 4:8, :2]])
+def test_zeros_in_a_fields_own_ground_are_no_hole_and_hide_none(tmp_path, hole):
+    tables = OPEN | pulsed(0.0, 1.0, 4.0, viscosity=0.005) | {
+        "grid": {"size": [2.0, 1.0, 1.0], "cells": [4, 16, 16]},
+        "surface": {"shape": "riblets", "height": 0.3, "spacing": 0.5}}
+    u = final_field(tmp_path / "parent", **tables, initial={"kind": "rest"},
+                    time={"steps": 20})["u"]
+    # Rounding may leave what seeps through the ground exactly 0 in some planes.
+    seeps = np.abs(u) < 1e-9
+    u[seeps] = 1e-18
+    u[3][seeps[3]] = 0
+    u[hole] = 0
+    with h5py.File(tmp_path / "parent" / "final.h5", "r+") as file:
+        file["u"][...] = u
+    path = write_case(tmp_path / "child.toml", **tables, initial=after("parent"), time=ONE_STEP)
+    has_hole = u[hole].size > 0
+    done = millrace("run", path, "--out", tmp_path / "child", status=2 * has_hole)
+    assert ("u breaks off" in done.stderr) == has_hole
 
 
 def test_all_rows_of_a_block_have_names_or_none(tmp_path):

@@ -219,8 +219,7 @@ Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> 
 
 void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, InPlane noise,
                             const Case& settings) {
-  constexpr double kMissOverNoise =
-      10;  // a parabola to the wall makes the noise 2.3 times as large
+  constexpr double kMissOverNoise = 10;  // very smooth noise shows only half of its error
   if (settings.initial.scale == 1.0 || settings.flow.viscosity == 0) return;
   const double scale = settings.initial.scale.value_or(1);
   const ShownWalls along_x = shown_walls(grid, mean, settings);

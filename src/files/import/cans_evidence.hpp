@@ -23,7 +23,7 @@ Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> 
                const Case& settings);
 
 // For any program's field, once a known frame is taken out. Throws if it still shows one, along x
-// or z. `noise` is the standard error of the means beside a wall.
+// or z. `noise` is the standard error of the means at a wall.
 void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, InPlane noise,
                             const Case& settings);
 

@@ -29,6 +29,7 @@ struct FoundField {
   std::vector<std::string> changes;  // that `arrays` has made, as in StartReport
   bool has_left_its_frame = false;   // which is one of those
   bool states_centres = false;       // its coordinates put u or w at the cells' centres
+  double crest = 0;                  // of the solid ground in its own case
 };
 
 // Each throws the cause, in words that follow the file's name.

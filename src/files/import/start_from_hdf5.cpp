@@ -11,6 +11,7 @@
 #include "case/case_file.hpp"
 #include "case/drives.hpp"
 #include "case/reached_flow.hpp"
+#include "case/relief.hpp"
 #include "case/terms/traits.hpp"
 #include "files/export/writers.hpp"
 #include "files/import/coordinates.hpp"
@@ -360,7 +361,8 @@ FoundField open_field_file(const Path& path, const Case& settings) {
           .conversion = conversion,
           .knows_its_case = parent.has_value(),
           .changes = remarks,
-          .states_centres = file->states_centres()};
+          .states_centres = file->states_centres(),
+          .crest = parent ? relief_of(*parent).crest : 0};
 }
 
 }  // namespace millrace::inline files

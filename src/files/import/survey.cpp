@@ -5,10 +5,13 @@
 #include <cmath>
 #include <numbers>
 
+#include "analysis/cubic.hpp"
+
 namespace millrace::inline files {
 namespace {
 
 constexpr Index kMostCoarseCells = 32;
+constexpr Index kPlanesToWall = 3;
 // Another reading of a field is the true one if it leaves this share of the divergence's square. An
 // interpolated field is not free of divergence on any reading.
 constexpr double kFarLess = 0.4;
@@ -31,6 +34,14 @@ double squared_wavenumber(Index mode, Index cells, double length) {
       2 * count / length * std::sin(std::numbers::pi * static_cast<double>(mode) / count), 2);
 }
 
+Plane patch_means(const Plane& values, Index in_z, Index in_x) {
+  return Plane::NullaryExpr(in_z, in_x, [&](Index n, Index m) {
+    const Range z = Range{0, values.rows()}.part(n, in_z);
+    const Range x = Range{0, values.cols()}.part(m, in_x);
+    return values.block(z.begin, x.begin, z.size(), x.size()).mean();
+  });
+}
+
 // The energy of the projection's correction, for a divergence averaged over coarse cells in x and
 // z. For each mode it is d' inverse(A) d, with A tridiagonal in y, which forward elimination gives
 // while holding one plane. The mean mode is left out.
@@ -50,13 +61,7 @@ class CoarseProjection {
 
   // For j = 0, 1, ...
   void add(Index j, const Plane& divergence) {
-    Eigen::MatrixXd coarse(along_z_.rows(), along_x_.rows());
-    for (Index n = 0; n < coarse.rows(); ++n)
-      for (Index m = 0; m < coarse.cols(); ++m) {
-        const Range z = Range{0, divergence.rows()}.part(n, coarse.rows());
-        const Range x = Range{0, divergence.cols()}.part(m, coarse.cols());
-        coarse(n, m) = divergence.block(z.begin, x.begin, z.size(), x.size()).mean();
-      }
+    const Eigen::MatrixXd coarse = patch_means(divergence, along_z_.rows(), along_x_.rows());
     Plane source = grid_.dy(j) * (along_z_ * coarse * along_x_).array();
     source(0, 0) = 0;
     const double below = j > 0 ? 1 / grid_.gap(j) : 0;
@@ -106,12 +111,18 @@ struct Layer {
 
 Plane sum_of(const std::array<Plane, 3>& terms) { return terms[0] + terms[1] + terms[2]; }
 
-// From the differences between neighbours, to which long eddies add little.
+// The share of the plane j in a parabola that leads to the lower wall.
+double weight_at_wall(const Grid& grid, Index j) {
+  return lagrange_weight(j, {0, std::min(kPlanesToWall, grid.ny())}, -1,
+                         [&](Index n) { return grid.y(n); });
+}
+
+// From the scatter of a few large patches, since noise may be smooth over many cells.
 double noise_of_mean(const Plane& values) {
-  const Index pairs = values.cols() - 1;
-  if (pairs == 0) return 0;
-  const double variance = (values.rightCols(pairs) - values.leftCols(pairs)).square().mean() / 2;
-  return std::sqrt(variance / static_cast<double>(values.size()));
+  constexpr Index kPatches = 4;  // along each axis
+  const Plane means =
+      patch_means(values, std::min(values.rows(), kPatches), std::min(values.cols(), kPatches));
+  return std::sqrt((means - means.mean()).square().mean() / static_cast<double>(means.size()));
 }
 
 void read_plane(ArraySource& velocity, const char* name, Index j, Plane& into) {
@@ -129,11 +140,12 @@ void look_for_spike(const char* name, const Plane& values, double spacing, Index
 
 }  // namespace
 
-Survey survey_of(const Grid& grid, ArraySource& velocity) {
+Survey survey_of(const Grid& grid, ArraySource& velocity, Range clear) {
   const Index ny = grid.ny(), lines = grid.nz;
   const bool may_be_transposed = grid.nx == grid.nz;
   const auto zeros = Plane::Zero(lines, grid.nx);
   Layer layer{zeros, zeros, zeros, zeros};
+  Plane u_at_wall = zeros, w_at_wall = zeros;
   CoarseProjection coarse(grid);
   Survey survey;
   std::array<double, 3> upper_energy{};
@@ -150,10 +162,13 @@ Survey survey_of(const Grid& grid, ArraySource& velocity) {
 
     survey.mean_u.push_back(layer.u.mean());
     survey.mean_w.push_back(layer.w.mean());
-    if (j == 0) survey.noise_of_means = {noise_of_mean(layer.u), noise_of_mean(layer.w)};
+    if (j < kPlanesToWall) {
+      u_at_wall += weight_at_wall(grid, j) * layer.u;
+      w_at_wall += weight_at_wall(grid, j) * layer.w;
+    }
     survey.bulk_velocity += survey.mean_u.back() * grid.dy(j);
     survey.rms_u += layer.u.square().mean() * grid.dy(j);
-    if (j > 0 && j + 1 < ny)
+    if (j >= clear.begin && j < clear.end)
       survey.empty_share += static_cast<double>((layer.u == 0).rowwise().all().count());
     survey.rms_speed += (layer.u.square().mean() + layer.w.square().mean()) * grid.dy(j);
     const std::array<Plane, 3> terms = layer.divergence_terms<false>(grid, j);
@@ -188,6 +203,7 @@ Survey survey_of(const Grid& grid, ArraySource& velocity) {
     exchanged_energy += weight * sum_of(layer.divergence_terms<true>(grid, j)).square().mean();
   }
   const double height = grid.y_faces.back() - grid.y_faces.front();
+  survey.noise_of_means = {noise_of_mean(u_at_wall), noise_of_mean(w_at_wall)};
   survey.bulk_velocity /= height;
   survey.rms_u = std::sqrt(survey.rms_u / height);
   survey.rms_speed = std::sqrt(survey.rms_speed / height);

@@ -18,7 +18,8 @@ struct Survey {
   };
 
   std::vector<double> mean_u, mean_w;  // at each height
-  // The standard errors of the lowest plane's means, as if all that varies along x were noise.
+  // The standard errors of where those lead at the lower wall. The eddies of a real flow vanish
+  // there.
   std::array<double, 2> noise_of_means{};
   double bulk_velocity = 0;
   double rms_u = 0;      // about zero
@@ -39,7 +40,7 @@ struct Survey {
   bool is_at_centres = false;
 };
 
-// Reads "u", "v" and "w" once, in rising y.
-Survey survey_of(const Grid& grid, ArraySource& velocity);
+// Reads "u", "v" and "w" once, in rising y. Empty lines count only in the planes `clear`.
+Survey survey_of(const Grid& grid, ArraySource& velocity, Range clear);
 
 }  // namespace millrace::inline files
