@@ -24,11 +24,11 @@ constexpr Seconds kLoneCommitPatience(40);
 Leadership::Leadership(const Site& site, EtcdClient& etcd, FileStore& files, const Peers& peers,
                        const Head& claimed, leader::Records records, SendBulletin send_bulletin)
     : site_(site),
-      etcd_(etcd),
       peers_(peers),
       records_(records),
       send_bulletin_(std::move(send_bulletin)),
-      term_(etcd, claimed, site.alone() ? kLoneCommitPatience : kCommitPatience, !site.alone()),
+      term_(etcd, claimed, site.alone() ? kLoneCommitPatience : kCommitPatience, !site.alone(),
+            site.majority()),
       store_(site, etcd, files, term_),
       decider_("deciding", [this] { return guarded(&Leadership::decide); }),
       committer_("committing", [this] { return guarded(&Leadership::commit); }) {
@@ -123,7 +123,7 @@ Seconds Leadership::decide() {
 // While two of five have yet to join, etcd commits on two disks. The others' greetings then tell
 // when a majority have the change.
 void Leadership::await_most_disks() {
-  if (site_.majority() <= 2 || etcd_.count_voters() / 2 + 1 >= site_.majority()) return;
+  if (term_.voters() / 2 + 1 >= site_.majority()) return;
   const auto has_it = [own = peers_.own(), next = term_.next_head()](const Greeting& other) {
     return own.shares_a_quorum_with(other) && other.sequence + 1 >= next.sequence;
   };

@@ -85,7 +85,6 @@ class Leadership {
   void load();
 
   const Site& site_;
-  EtcdClient& etcd_;
   const Peers& peers_;
   leader::Records records_;
   SendBulletin send_bulletin_;

@@ -50,5 +50,37 @@ TEST_F(Elections, AMemberWhoseHeadIsBehindTheOthersNeverClaims) {
   EXPECT_TRUE(claims_within(60));
 }
 
+// As when it has become the heir.
+TEST_F(Elections, ASittingLeaderConfirmsNothingAsTheOnlyMember) {
+  TestNode& node = cluster[0];
+  Election election(node.site, node.etcd, node.peers, node.files, node.member);
+  std::shared_ptr<Leadership> leadership;
+  const auto drop = [&](int index) {
+    return eventually([&] {
+      for (const EtcdMemberInfo& member : node.etcd.members())
+        if (member.name == cluster.settings(index).name) node.etcd.remove_member(member.id);
+      node.etcd.require_quorum();
+      return true;
+    });
+  };
+  cluster.stop(2);
+  ASSERT_TRUE(drop(2));
+  ASSERT_TRUE(eventually([&] {
+    election.poll([](const NodeName&, const Bulletin&) {});
+    leadership = election.leadership();
+    return leadership != nullptr;
+  }));
+  // So that it cannot begin to join again.
+  ASSERT_TRUE(eventually([&] {
+    std::error_code is_in_use;
+    return std::filesystem::create_directories(cluster.data_folder(1) / "disk.json.next/in the way",
+                                               is_in_use);
+  }));
+  ASSERT_TRUE(drop(1));
+  EXPECT_THROW(leadership->set_user("ada", "digest"), Unavailable);
+  EXPECT_TRUE(leadership->is_over());
+  election.resign();
+}
+
 }  // namespace
 }  // namespace millrace::coordinator

@@ -98,6 +98,16 @@ double Term::stalled_seconds() const {
   return began > 0 ? monotonic_seconds() - began : 0;
 }
 
+std::set<std::string> Term::require_voters() {
+  std::set<std::string> ids;
+  if (least_voters_ == 1) return ids;
+  for (const EtcdMemberInfo& member : etcd_.members())
+    if (!member.learner) ids.insert(member.id);
+  if (std::ssize(ids) >= least_voters_) return ids;
+  end();
+  fail<Unavailable>("{}", kNoQuorum);
+}
+
 void Term::commit(const Changes& changes, std::optional<std::uint64_t> digest) {
   Head advanced = next_head();
   if (digest) advanced.digest = digest;
@@ -107,12 +117,16 @@ void Term::commit(const Changes& changes, std::optional<std::uint64_t> digest) {
   for (Seconds wait = patience / 7;; wait = std::min(2 * wait, patience / 2)) {
     require_lasting();
     try {
+      const std::set<std::string> voters = require_voters();
       // A proposal sent while etcd changes its own leader is lost without a word, so ask again
       // early; a slow disk needs longer. If the first one did commit, the head already reads
       // `next`.
       if (etcd_.swap(kHeadKey, text_of_head(head_), next, changes, wait) != next) end();
+      // If they have changed, too few may have it. Whoever stores the repetition has it too.
+      if (require_voters() != voters) continue;
+      if (!voters.empty()) voters_ = std::ssize(voters);
     } catch (const Unavailable&) {
-      if (stalled_seconds() < patience.count()) {
+      if (!over_ && stalled_seconds() < patience.count()) {
         std::this_thread::sleep_for(Seconds(0.05));
         continue;
       }

@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <set>
 
 #include "cluster/coordinator/shared_result.hpp"
 #include "cluster/coordinator/store/etcd_client.hpp"
@@ -56,13 +57,17 @@ std::optional<Head> claim_head(EtcdClient& etcd, const std::optional<Head>& seen
 // One leader's right to change the store.
 class Term {
  public:
-  // A commit whose outcome stays unknown for `patience` ends the term.
-  Term(EtcdClient& etcd, Head claimed, Seconds patience, bool has_rivals = true)
+  // A commit whose outcome stays unknown for `patience` ends the term. So does one that finds
+  // fewer than `least_voters` in etcd, where a member that has gone on alone is a quorum.
+  Term(EtcdClient& etcd, Head claimed, Seconds patience, bool has_rivals = true,
+       Index least_voters = 1)
       : etcd_(etcd),
         patience_(patience),
         has_rivals_(has_rivals),
+        least_voters_(least_voters),
         number_(claimed.term),
-        head_(std::move(claimed)) {}
+        head_(std::move(claimed)),
+        voters_(least_voters) {}
 
   Index number() const { return number_; }
   bool is_over() const { return over_; }
@@ -74,6 +79,8 @@ class Term {
   double stalled_seconds() const;
   // The last moment at which a commit has shown that it lasted.
   double lasted_at() const { return lasted_at_; }
+  // Most of so many members have the last commit.
+  Index voters() const { return voters_; }
 
   Head next_head() const;
   // For one thread at a time. Returns once the changes are durable, or ends the term and throws
@@ -89,13 +96,18 @@ class Term {
   void require_lasting() const;
 
  private:
+  // Their ids, unless any number will do. Ends the term and throws if they are too few.
+  std::set<std::string> require_voters();
+
   EtcdClient& etcd_;
   Seconds patience_;
   bool has_rivals_;  // there are other coordinators
+  Index least_voters_;
   Index number_;
   mutable std::mutex mutex_;  // of the next two: one thread loads the store while another commits
   Head head_;
   std::vector<Index> granted_pleas_;
+  std::atomic<Index> voters_;
   std::atomic<bool> over_ = false;
   std::atomic<double> slowness_ = 1;
   std::atomic<double> commit_began_ = 0;  // 0 between commits
