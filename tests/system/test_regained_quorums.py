@@ -14,7 +14,7 @@ from api import Api
 from archives import change_disk_record, drop_from_disk_record
 from cluster import children_of, holds_for, wait_until
 from nodes import Nodes
-from test_moved_coordinators import settings_of
+from test_moved_coordinators import move, settings_of
 
 
 def record(nodes, name):
@@ -378,6 +378,35 @@ def test_restored_records_are_shown_only_once_their_disks_note_that_they_count(
         for name in pair:
             assert [note["is_vouched_for"] for _, note in record(nodes, name)["restores"]
                     if note["name"] == name] == [True]
+
+
+def test_a_restore_at_new_addresses_keeps_its_first_change(start_cluster, tmp_path):
+    """One of the two joins the other afresh, and drops its own note of the restore."""
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        third, *pair = nodes.coordinators
+        restored = [*pair, *nodes.workers]
+        back_up(nodes, restored, tmp_path)
+        cluster.command("user", "add", "abandoned")
+        wait_until_all_pass(nodes, "vouched_age", 2)
+        nodes.kill(*restored, third)
+        for name in restored:
+            nodes.put_back(name, tmp_path / name)
+        for name in pair:
+            move(cluster, name)
+        nodes.start(*restored)
+
+        def is_confirmed_by(name):
+            with contextlib.suppress(OSError):
+                return Api(cluster, name).post("/v1/users", {"name": "ada"})[0] == 200
+
+        wait_until(lambda: any(map(is_confirmed_by, pair)))
+        nodes.kill(*pair)
+        for name in pair:
+            assert any(note["is_vouched_for"] for _, note in record(nodes, name)["restores"])
+        nodes.start(*nodes.coordinators)
+        nodes.wait_for_all()
+        assert Api.leader(cluster).get("/v1/users") == (200, ["ada"])
 
 
 def test_a_worker_that_restarts_counts_once_among_those_that_a_backup_awaits(start_cluster):

@@ -206,21 +206,34 @@ std::optional<std::string> Leadership::await_workers() const {
       if (auto reason = view(std::mem_fn(&Leader::missing_witnesses))) return reason;
     std::this_thread::sleep_for(Seconds(0.01));
   }
-  if (!has_awaited_restores_ && is_vouched_for()) await_noted_restores();
-  return std::nullopt;
+  return !has_awaited_restores_ && is_vouched_for() ? await_noted_restores() : std::nullopt;
 }
 
-// Until the disks say that workers have vouched for a restore, a coordinator that missed it would
-// prevail, and undo what had been shown. A sick disk holds up only the first requests.
-void Leadership::await_noted_restores() const {
+// Until most disks say that workers have vouched for a restore, a coordinator that missed it would
+// prevail, and undo what had been shown. A sick disk beside those holds up only the first requests.
+std::optional<std::string> Leadership::await_noted_restores() const {
   const double deadline = monotonic_seconds() + kNotingSeconds * term_.slowness();
-  const auto has_yet_to_note = [own = peers_.own()](const auto& each) {
-    return own.shares_a_quorum_with(each.second) && awaits_vouching(each.second.disk, each.first);
-  };
-  while (std::ranges::any_of(peers_.answering_and_own(), has_yet_to_note) &&
-         monotonic_seconds() < deadline)
-    std::this_thread::sleep_for(Seconds(0.01));
-  has_awaited_restores_ = true;
+  for (;; std::this_thread::sleep_for(Seconds(0.01))) {
+    const Greetings all = peers_.answering_and_own();
+    Disks circle, ready;  // a greeting may be from just before its quorum began
+    for (const auto& [name, each] : all) {
+      if (each.circle != all.at(site_.own.name).circle) continue;
+      circle[name] = each.disk;
+      if (each.ready) ready[name] = each.disk;
+    }
+    const Index noted = std::ranges::count_if(
+        circle, [&](const auto& disk) { return has_noted_restores(disk, ready); });
+    const bool is_open = std::ranges::any_of(circle, [&](const auto& disk) {
+      return awaits_vouching(disk.second, disk.first) ||
+             (noted < site_.majority() && !disk.second.restores.empty());
+    });
+    if (is_open && monotonic_seconds() < deadline) continue;
+    if (noted < std::min(site_.majority(), std::ssize(circle)))
+      return "the records have been restored, and most coordinators have yet to note that on their "
+             "disks";
+    has_awaited_restores_ = true;
+    return std::nullopt;
+  }
 }
 
 bool Leadership::is_vouched_for() const {

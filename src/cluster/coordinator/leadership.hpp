@@ -81,7 +81,7 @@ class Leadership {
   Seconds decide();
   Seconds commit();
   void await_most_disks();
-  void await_noted_restores() const;
+  std::optional<std::string> await_noted_restores() const;
   void load();
 
   const Site& site_;

@@ -30,6 +30,16 @@ TEST_F(Forks, BeginOnceWorkersVouchForTheBackupsAndEndWhenTheThirdJoins) {
   EXPECT_FALSE(is_outnumbered("c", disks, 2));
 }
 
+TEST_F(Forks, AreNotNotedByOneThatHasJoinedUntilItHasTheVouchedNote) {
+  adopt_restores(disks["b"], "b", {{"a", disks["a"]}});
+  EXPECT_FALSE(has_noted_restores(*disks.find("a"), disks));
+  vouch();
+  EXPECT_TRUE(has_noted_restores(*disks.find("a"), disks));
+  EXPECT_FALSE(has_noted_restores(*disks.find("b"), disks));
+  meet_restores(disks["b"], "b", disks["a"], true);
+  EXPECT_TRUE(has_noted_restores(*disks.find("b"), disks));
+}
+
 TEST_F(Forks, AreNotMadeByFoldersThatWereOnlyMoved) {
   disks["c"].witnessed = {{"a", 10}, {"b", 10}};
   meet_restores(disks["c"], "c", disks["a"], false);

@@ -13,12 +13,15 @@ void add(DiskRecord& record, Index spell, const Restore& restore) {
   if (record.restores.size() > kMostRestores) record.restores.erase(record.restores.begin());
 }
 
+bool may_have_forgotten(const DiskRecord& record, Index spell) {
+  return record.restores.size() == kMostRestores && spell < record.restores.begin()->first;
+}
+
 bool is_left_behind(const DiskRecord& record, const std::string& name, Index spell,
                     const Restore& restore) {
-  const bool may_have_forgotten =
-      record.restores.size() == kMostRestores && spell < record.restores.begin()->first;
   // 0.4.0 took only the spell.
-  if (may_have_forgotten || record.restores.contains(spell) || record.spells.contains(spell))
+  if (may_have_forgotten(record, spell) || record.restores.contains(spell) ||
+      record.spells.contains(spell))
     return false;
   if (restore.name == name) return record.age > restore.age;
   return record.witnessed.contains(restore.name) && record.witnessed.at(restore.name) > restore.age;
@@ -59,6 +62,16 @@ bool awaits_vouching(const DiskRecord& record, const std::string& name) {
   return std::ranges::any_of(record.restores, [&](const auto& each) {
     return each.second.name == name && !each.second.is_vouched_for;
   });
+}
+
+bool has_noted_restores(const Disks::value_type& disk, const Disks& quorum) {
+  const auto& [name, record] = disk;
+  for (const auto& other : quorum)
+    for (const auto& [spell, restore] : other.second.restores)
+      if (restore.is_vouched_for && !may_have_forgotten(record, spell) &&
+          !(record.restores.contains(spell) && record.restores.at(spell).is_vouched_for))
+        return false;
+  return !awaits_vouching(record, name);
 }
 
 // It takes back no note of its own that it dropped with its records, or it would vouch for that.

@@ -14,6 +14,8 @@ namespace millrace::coordinator {
 void note_restore(DiskRecord& record, const std::string& name);
 void vouch_for_restore(DiskRecord& record, const std::string& name);
 bool awaits_vouching(const DiskRecord& record, const std::string& name);
+// Whether it awaits none, and says of each restore that is vouched for in the `quorum` that it is.
+bool has_noted_restores(const Disks::value_type& disk, const Disks& quorum);
 
 // Before it witnesses the other's age. It takes all the notes if they `share_a_quorum`.
 void meet_restores(DiskRecord& record, const std::string& name, const DiskRecord& other,

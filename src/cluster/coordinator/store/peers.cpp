@@ -348,8 +348,11 @@ void Peers::follow_verdict() {
   if (!self.ready) return;
   DiskRecord record = self.disk;
   record.doubted = self.refuted.value_or(record.doubted);
-  for (const auto& [name, other] : answering())
-    if (self.shares_a_quorum_with(other)) record.doubted = other.refuted.value_or(record.doubted);
+  for (const auto& [name, other] : answering()) {
+    if (!self.shares_a_quorum_with(other)) continue;
+    record.doubted = other.refuted.value_or(record.doubted);
+    meet_restores(record, site_.own.name, other.disk, true);  // the first answer waits for this
+  }
   if (record.doubted && !self.disk.doubted && !self.sole_survivor) record.was_overruled = true;
   if (!site_.alone() && record.doubt == 0) begin_spell(record);  // of a new cluster
   note_quorum(record, disks_of([&](const Greeting& other) {
