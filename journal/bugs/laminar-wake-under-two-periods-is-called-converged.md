@@ -25,6 +25,8 @@ number, below that. These shares of `vv` were left behind one turbine, in 31 to 
 
 Each run lay on the right side of its own limit. Four turbulent cases with `until_converged` ended at the same step as before.
 The rule is no proof: a laminar flow that leaves more, such as one with twice its forcing's period, would still pass for turbulent.
+It was later mended for [an instability's onset](onset-of-an-instability-is-called-converged.md) and for
+[many harmonics](dead-turbulence-with-many-harmonics-is-called-converged.md), which changed both limits.
 
 **Tried and dropped.** Choosing the best beats one at a time, among 110, in up to 63 windows. With 12 of them, the wake at Re_b 50 left 5e-3
 of its `vv`, five times the limit. With 27, a flow at Re_b 2400 left only 2e-3, so a fit that is free enough explains nearly anything.

@@ -162,13 +162,35 @@ def test_a_steady_wake_is_laminar_and_has_no_variance_on_the_moving_grid(tmp_pat
     assert run.said["verdict"] == "Converged to a laminar flow."
 
 
+HILL = {"grid": {"size": [1.0, 1.0, 1.0], "cells": [8, 16, 8], "stretch": 1.4}, "walls": OPEN,
+        "surface": {"shape": "sinusoid", "height": 0.2, "spacing": 1.0}}
+
+
 @pytest.mark.parametrize("pulse", [{}, {"pulsation": {"amplitude": 0.3, "period": 13.0}}])
 def test_turbulence_that_has_died_over_ground_has_not_converged(tmp_path, pulse):
-    run = Run(tmp_path, grid={"size": [1.0, 1.0, 1.0], "cells": [8, 16, 8], "stretch": 1.4},
-              walls=OPEN, flow={"re_bulk": 350} | pulse,
-              surface={"shape": "sinusoid", "height": 0.2, "spacing": 1.0},
+    run = Run(tmp_path, **HILL, flow={"re_bulk": 350} | pulse,
               time={"end_time": 600.0, "until_converged": 0.005})
     assert "the turbulence has died away" in run.said["verdict"]
+
+
+@pytest.mark.parametrize("re_bulk, amplitude, period", [(400, 2.0, 60.0), (350, 1.5, 40.0)])
+def test_dead_turbulence_with_many_harmonics_has_not_converged(
+        tmp_path, re_bulk, amplitude, period):
+    run = Run(tmp_path, **HILL, time={"end_time": 720.0, "until_converged": 0.005},
+              flow={"re_bulk": re_bulk, "pulsation": {"amplitude": amplitude, "period": period}})
+    assert run.summary["time"] >= 720 and not run.said["converged"]
+
+
+def test_a_pulsed_wake_does_not_end_as_its_instability_appears(tmp_path):
+    """That is near the time 260."""
+    run = Run(tmp_path, **FARM, initial=LAMINAR, time={"end_time": 320.0, "until_converged": 0.005},
+              flow={"re_bulk": 300, "pulsation": {"amplitude": 1.0, "period": 25.0}})
+    assert run.summary["time"] >= 320 and not run.said["converged"]
+
+
+def test_a_steady_wake_whose_instability_has_just_appeared_has_not_converged(tmp_path):
+    run = Run(tmp_path, **FARM, initial=LAMINAR, flow={"re_bulk": 400}, time={"end_time": 470.0})
+    assert "telling turbulence from a steady flow needs" in run.said["verdict"]
 
 
 @pytest.mark.parametrize("pulse", [

@@ -507,8 +507,9 @@ class Judge {
                           100 * wanted);
     } else if (balance > balance_limit) {
       fault = fmt::format("the stress balance's error is above {:.2g}%", 100 * balance_limit);
-    } else if (windows > 0 && can_freeze() && !is_laminar() && vv_passes(may_repeat_with_cycle)) {
-      fault = "the flow may be laminar; telling turbulence from the forcing needs a longer span";
+    } else if (can_freeze() && !is_laminar() && vv_passes(may_repeat_with_cycle)) {
+      fault = fmt::format("the flow may be laminar; telling turbulence from {} needs a longer span",
+                          windows > 0 ? "the forcing" : "a steady flow");
       needed = 2 * turnovers;
     }
     found_.converged = fault.empty();

@@ -23,10 +23,17 @@ struct Orders {
   Index windows() const { return 2 * (first + second + beats) + kTermsOfTrend + kLeastFreedom; }
 };
 
+Index harmonics_for(Index windows) {
+  return std::max<Index>((windows - Orders{0}.windows()) / 2, 1);
+}
+
 // More windows allow more harmonics, but may hold the tail of a transient.
-std::vector<Orders> fits_to_try(const Case& settings, Index windows) {
-  const Index most = std::clamp<Index>((windows - Orders{0}.windows()) / 2, 1, kHarmonics);
-  std::vector<Orders> fits{{most}, {kHarmonics / 2}};
+std::vector<Orders> fits_to_try(const Case& settings, Index windows, Index most_harmonics) {
+  constexpr Index kStep = kHarmonics / 2;
+  if (forcing_periods(settings)[0] == 0) return {{0}};
+  const Index most = std::min(harmonics_for(windows), most_harmonics);
+  std::vector<Orders> fits{{most}};
+  for (Index first = kStep; first < most; first += kStep) fits.push_back({first});
   if (forcing_periods(settings)[1] == 0) return fits;
   for (const Index first : {2, 4, 8})
     for (const Index second : {2, 4, 8})
@@ -44,13 +51,21 @@ double period_of_beat(const Case& settings, Index number) {
                           drives_of(settings).pulsation.value().period);
 }
 
+// Of the first forcing period, counted from 0. A window has sums only of the lowest.
+InPlane mean_harmonic(const Case& settings, const Window& window, Index number) {
+  if (number >= kHarmonics)
+    return window.even_phase(forcing_periods(settings)[0] / static_cast<double>(number + 1));
+  const auto [cosine, sine] = window.harmonics.at(number);
+  return {cosine / window.weight, sine / window.weight};
+}
+
 // The rms of what is left once those and a slow trend are fitted, over the mean. It is 1 if the
 // windows cannot tell.
 double unrepeated_share(const Case& settings, std::span<const Window> windows,
                         std::span<const double> means, Orders orders) {
   constexpr double kRounding = 1e-20;
   const auto lacks_harmonics = [](const Window& own) { return own.harmonics_weight != own.weight; };
-  if (std::ranges::any_of(windows, lacks_harmonics)) return 1;
+  if (orders.first > 0 && std::ranges::any_of(windows, lacks_harmonics)) return 1;
 
   using Values = std::vector<double>;
   const auto inner = [&](const Values& a, const Values& b) {
@@ -84,7 +99,7 @@ double unrepeated_share(const Case& settings, std::span<const Window> windows,
   add_term([&](const Window& own) { return age(own) * age(own); });
   for (const std::size_t part : {0, 1}) {
     for (Index n = 0; n < orders.first; ++n)
-      add_term([&](const Window& own) { return own.harmonics.at(n).at(part) / own.weight; });
+      add_term([&](const Window& own) { return mean_harmonic(settings, own, n).at(part); });
     for (Index n = 0; n < orders.second; ++n)
       add_term([&](const Window& own) { return own.other_harmonics.at(n).at(part) / own.weight; });
     for (Index n = 0; n < orders.beats; ++n)
@@ -97,14 +112,22 @@ double unrepeated_share(const Case& settings, std::span<const Window> windows,
   return std::sqrt(inner(rest, rest) / freedom) / inner(all, terms.front());
 }
 
-// By the best fit, for which the last windows suffice. It is infinite if they suffice for none.
+enum class Part { early, late };
+
+// By the best fit to the windows at that end. It is infinite if they suffice for none.
 double least_unrepeated(const Case& settings, std::span<const Window> windows,
-                        std::span<const double> means) {
+                        std::span<const double> means, Part part, Index most_harmonics) {
+  // An instability that has only just appeared shows in the last few.
+  constexpr Index kWindowsOfOnset = 3;
+  const Index size = std::ssize(windows) - (part == Part::early ? kWindowsOfOnset : 0);
   double least = INFINITY;
-  for (const Orders orders : fits_to_try(settings, std::ssize(windows)))
-    if (const Index count = orders.windows(); count <= std::ssize(windows))
-      least = std::min(least,
-                       unrepeated_share(settings, windows.last(count), means.last(count), orders));
+  for (const Orders orders : fits_to_try(settings, size, most_harmonics)) {
+    const Index count = std::max(orders.windows(), orders.first == 0 ? size / 2 : 0);
+    if (count > size) continue;
+    const Index first = part == Part::early ? 0 : size - count;
+    least = std::min(least, unrepeated_share(settings, windows.subspan(first, count),
+                                             means.subspan(first, count), orders));
+  }
   return least;
 }
 
@@ -118,8 +141,9 @@ Index windows_to_tell_repetition(const Case& settings) {
 bool repeats_with_cycle(const Case& settings, std::span<const Window> windows,
                         std::span<const double> means, double area, double turnovers) {
   constexpr double kMost = 1e-3, kPartOfEddies = 0.2;
-  return least_unrepeated(settings, windows, means) <
-         std::min(kMost, kPartOfEddies * left_by_eddies(area, turnovers));
+  return windows_to_tell_repetition(settings) > 0 &&
+         least_unrepeated(settings, windows, means, Part::late, kHarmonics) <
+             std::min(kMost, kPartOfEddies * left_by_eddies(area, turnovers));
 }
 
 // A strong forcing has more harmonics and beats than any fit, and those leave a small part of its
@@ -127,12 +151,22 @@ bool repeats_with_cycle(const Case& settings, std::span<const Window> windows,
 // fewer and larger eddies, which leave more.
 bool may_repeat_with_cycle(const Case& settings, std::span<const Window> windows,
                            std::span<const double> means, double area, double turnovers) {
-  constexpr double kPartOfSwing = 0.1, kPartOfEddies = 0.1, kReynoldsOfSmallBox = 3000;
+  constexpr double kPartOfSwing = 0.2, kPartOfEddies = 0.1, kReynoldsOfSmallBox = 3000;
   const double slowness =
       std::max(1.0, kReynoldsOfSmallBox * settings.flow.viscosity / usual_speed(settings));
-  return least_unrepeated(settings, windows, means) <
+  // A fit with fewer harmonics than this leaves more of a forcing.
+  constexpr double kEnoughHarmonics = 12;
+  const double lack =
+      forcing_periods(settings)[0] == 0
+          ? 1
+          : std::max(1.0,
+                     kEnoughHarmonics / static_cast<double>(harmonics_for(std::ssize(windows))));
+  const auto left_in = [&](Part part) {
+    return least_unrepeated(settings, windows, means, part, kMostWindows);
+  };
+  return std::min(left_in(Part::early), left_in(Part::late)) <
          std::min(kPartOfSwing * unrepeated_share(settings, windows, means, {0}),
-                  kPartOfEddies * slowness * left_by_eddies(area, turnovers));
+                  kPartOfEddies * slowness * lack * lack * left_by_eddies(area, turnovers));
 }
 
 }  // namespace millrace::inline analysis

@@ -12,7 +12,8 @@ Index windows_to_tell_repetition(const Case& settings);
 // `area` of the walls, and lasts `turnovers`.
 bool repeats_with_cycle(const Case& settings, std::span<const Window> windows,
                         std::span<const double> means, double area, double turnovers);
-// Whether what does not repeat in it is too little to prove that there are eddies.
+// Whether what does not repeat in it is too little to prove eddies, either early or late in the
+// span. Without a cycle, only a slow trend counts as repeating.
 bool may_repeat_with_cycle(const Case& settings, std::span<const Window> windows,
                            std::span<const double> means, double area, double turnovers);
 
