@@ -8,6 +8,6 @@
 **Cause.** `run` and `status` show the verdict that was stored with the save. The export judges anew, with today's wider
 errors.
 
-**Fix.** Open. The export's verdict is the right one.
+**Fix.** The export's verdict is the right one, and [the others now give it too](earlier-releases-verdict-is-shown.md).
 
-**Test.** None yet: it needs a stored run of 0.4.0 that ended just under its limit.
+**Test.** `test_a_stored_job_is_judged_anew_wherever_its_verdict_is_shown`.

@@ -5,3 +5,9 @@
 - A check of the leader's heap for each dataset of probes passes or fails by chance. A first export allocates about 0.1 MB, which hides what
   `archive` frees. After such an export, 83ddbbc3 frees 182 bytes for each shard and 8c6f2072 frees 262, and both fail. The check also takes
   each dataset for one save, though joins leave 12 to 22 of over 100. Counted by saves it passes. A run of 800 saves timed out on a busy machine.
+- In the `--study` campaign's seed 770202, `archive` began while all three coordinators were frozen, and exited 1, as guarantee 5 allows. The campaign does not
+  repeat it as it does `export`, so `archives_hold_every_snapshot` reported a break. The check was left as it is.
+- Under AddressSanitizer on an overloaded machine, `listens_on_loopback` failed once and `honour_no_right_of_a_removed_user` three times, with no report from
+  the sanitizer. Both pass without it. A guess at the first is that `/proc/net/tcp` changed as it was read.
+- An idle worker stayed `draining` for 30 to 75 s, and `nodes` gave no reason. `cluster rekey` once waited over 60 s while drained workers were removed and came back.
+- Workers with separate disks under one address count as one disk. A job was admitted there, and then paused for good for lack of room.
