@@ -23,7 +23,7 @@ void expect_a_copy_to_be_known(bool is_in_place, std::chrono::seconds age) {
     GTEST_SKIP() << "this file system keeps no times of birth";
   EXPECT_FALSE(is_a_copy(restored, read_disk_record(site).value()));
 
-  // As `cp -a` does, and as if it were that much later still.
+  // As `cp -a` does, that much later. With no wait only the time of writing shows it.
   if (age.count() == 0) std::this_thread::sleep_for(30ms);
   std::filesystem::copy_file(file, copy.path() / "disk.json");
   std::filesystem::last_write_time(copy.path() / "disk.json",
