@@ -6,8 +6,11 @@
 
 **Cause.** Rounding can leave `u` exactly 0 in the ground. The searches for holes and for empty lines looked at those planes too.
 
-**Fix.** Both begin above the crests of the case that the field carries.
+**Fix.** Both pass over zeros in the cells that the ground of the field's own case reaches.
 
-**Test.** `test_zeros_in_a_fields_own_ground_are_no_hole_and_hide_none`.
+A first fix left out every plane up to the crests. A model that tested it zeroed up to eight planes among cubes, which were nine tenths fluid,
+and all were taken, where 0.4.0 refuses them.
 
-**Cost.** A hole that lies wholly below those crests is not found. Another program's field with zeros in the ground still needs `exact_zeros`.
+**Test.** `test_zeros_in_a_fields_own_ground_are_no_hole_and_hide_none` and `test_a_hole_among_a_fields_own_cubes_is_refused`.
+
+**Cost.** Another program's field with zeros in the ground still needs `exact_zeros`.

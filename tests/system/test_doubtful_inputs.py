@@ -166,6 +166,18 @@ def test_zeros_in_a_fields_own_ground_are_no_hole_and_hide_none(tmp_path, hole):
     assert ("u breaks off" in done.stderr) == has_hole
 
 
+@pytest.mark.parametrize("hole", [np.s_[3:4], np.s_[2:6], np.s_[2:6, 4:8]])
+def test_a_hole_among_a_fields_own_cubes_is_refused(tmp_path, hole):
+    tables = OPEN | {"grid": {"size": [3.0, 1.0, 3.0], "cells": [24, 16, 24]},
+                     "flow": {"viscosity": 0.002, "pressure_gradient": 0.01},
+                     "surface": {"shape": "cubes", "height": 0.5, "spacing": 1.5}}
+    final_field(tmp_path / "parent", **tables, initial=SYNTHETIC, time={"steps": 20})
+    with h5py.File(tmp_path / "parent" / "final.h5", "r+") as file:
+        file["u"][hole] = 0
+    path = write_case(tmp_path / "child.toml", **tables, initial=after("parent"), time=ONE_STEP)
+    millrace("run", path, "--out", tmp_path / "child", status=2)
+
+
 def test_all_rows_of_a_block_have_names_or_none(tmp_path):
     final_field(tmp_path / "flow", grid={"size": [4.0, 2.0, 2.0], "cells": [8, 16, 8]},
                 flow={"re_bulk": 1000}, time={"end_time": 3.0},

@@ -8,6 +8,7 @@
 #include "case/idle_keys.hpp"
 #include "case/precision.hpp"
 #include "files/import/cans_evidence.hpp"
+#include "files/import/filled_ground.hpp"
 #include "files/import/hdf5_variable.hpp"
 #include "files/import/start_checks.hpp"
 #include "files/import/start_formats.hpp"
@@ -74,12 +75,14 @@ class CheckedField : public ArraySource {
       for (const ScalarSettings& scalar : settings_.scalars)
         if (std::ranges::count(found_.scalars, scalar.array_name()) > 0)
           require_whole_scalar(found_.grid, stored_, scalar, may_be_unwritten(scalar.array_name()));
-      Survey survey = survey_of(found_.grid, *this, clear_planes());
+      FilledGround stored(stored_, found_.grid, found_.relief);
+      FilledGround converted(*this, found_.grid, found_.relief);
+      Survey survey = survey_of(found_.grid, converted);
       if (!may_be_unwritten("u")) survey.empty_share = 0;
       if (!found_.knows_its_case) require_flow_along_drive(survey, found_.grid, settings_);
       require_plausible(survey, settings_, found_.conversion.factor);
       if (may_be_unwritten("u") || may_be_unwritten("v") || may_be_unwritten("w"))
-        require_whole_velocity(found_.grid, stored_, clear_planes());
+        require_whole_velocity(found_.grid, stored);
       require_staggering(survey, found_.states_centres);
       if (!found_.knows_its_case) {
         require_fit_to_walls_and_wind(survey, settings_);
@@ -105,16 +108,6 @@ class CheckedField : public ArraySource {
   // Whether zeros in that array could be a part that its writer left out.
   bool may_be_unwritten(std::string_view name) const {
     return !settings_.initial.exact_zeros && found_.arrays->fills_with_zeros(name);
-  }
-
-  // Those in which a velocity has no cause to be 0. It has in the field's own ground, and some
-  // writers put the walls' zeros in the planes beside them.
-  Range clear_planes() const {
-    const Grid& grid = found_.grid;
-    Range clear{1, grid.ny() - 1};
-    while (!clear.empty() && grid.y_faces[clear.begin] - grid.y_faces.front() <= found_.crest)
-      ++clear.begin;
-    return clear;
   }
 
   void for_each_slab(const std::string& name, const std::function<void(const View&)>& visit) {

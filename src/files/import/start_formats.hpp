@@ -2,6 +2,7 @@
 #pragma once
 
 #include "case/conversion.hpp"
+#include "case/relief.hpp"
 #include "files/import/cans_checkpoint.hpp"
 #include "files/import/start_field.hpp"
 
@@ -29,7 +30,7 @@ struct FoundField {
   std::vector<std::string> changes;  // that `arrays` has made, as in StartReport
   bool has_left_its_frame = false;   // which is one of those
   bool states_centres = false;       // its coordinates put u or w at the cells' centres
-  double crest = 0;                  // of the solid ground in its own case
+  Relief relief{};                   // the solid ground of its own case
 };
 
 // Each throws the cause, in words that follow the file's name.

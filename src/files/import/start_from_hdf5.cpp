@@ -362,7 +362,7 @@ FoundField open_field_file(const Path& path, const Case& settings) {
           .knows_its_case = parent.has_value(),
           .changes = remarks,
           .states_centres = file->states_centres(),
-          .crest = parent ? relief_of(*parent).crest : 0};
+          .relief = parent ? relief_of(*parent) : Relief{}};
 }
 
 }  // namespace millrace::inline files

@@ -113,10 +113,11 @@ void require_no_repeated_cells(const Grid& grid, ArraySource& velocity) {
   }
 }
 
-// A disturbance may be cut off sharply, but then leaves the other components level too.
-void require_whole_velocity(const Grid& grid, ArraySource& velocity, Range clear) {
+// The planes beside the walls are left out, since some writers put the walls' zeros there. A
+// disturbance may be cut off sharply, but then leaves the other components level too.
+void require_whole_velocity(const Grid& grid, ArraySource& velocity) {
   Box inner = grid.cells();
-  inner.y = clear;
+  inner.y = {1, grid.ny() - 1};
   const std::array names{"u", "v", "w"};
   std::array<Zeros, 3> zeros;
   std::ranges::transform(names, zeros.begin(),

@@ -140,7 +140,7 @@ void look_for_spike(const char* name, const Plane& values, double spacing, Index
 
 }  // namespace
 
-Survey survey_of(const Grid& grid, ArraySource& velocity, Range clear) {
+Survey survey_of(const Grid& grid, ArraySource& velocity) {
   const Index ny = grid.ny(), lines = grid.nz;
   const bool may_be_transposed = grid.nx == grid.nz;
   const auto zeros = Plane::Zero(lines, grid.nx);
@@ -168,7 +168,7 @@ Survey survey_of(const Grid& grid, ArraySource& velocity, Range clear) {
     }
     survey.bulk_velocity += survey.mean_u.back() * grid.dy(j);
     survey.rms_u += layer.u.square().mean() * grid.dy(j);
-    if (j >= clear.begin && j < clear.end)
+    if (j > 0 && j + 1 < ny)
       survey.empty_share += static_cast<double>((layer.u == 0).rowwise().all().count());
     survey.rms_speed += (layer.u.square().mean() + layer.w.square().mean()) * grid.dy(j);
     const std::array<Plane, 3> terms = layer.divergence_terms<false>(grid, j);

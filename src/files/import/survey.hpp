@@ -40,7 +40,7 @@ struct Survey {
   bool is_at_centres = false;
 };
 
-// Reads "u", "v" and "w" once, in rising y. Empty lines count only in the planes `clear`.
-Survey survey_of(const Grid& grid, ArraySource& velocity, Range clear);
+// Reads "u", "v" and "w" once, in rising y.
+Survey survey_of(const Grid& grid, ArraySource& velocity);
 
 }  // namespace millrace::inline files

@@ -1,0 +1,26 @@
+// Rounding may leave a velocity exactly 0 in solid ground, where that is no sign of missing data.
+#pragma once
+
+#include "case/relief.hpp"
+#include "grid/view.hpp"
+
+namespace millrace::inline files {
+
+// The same velocities, with the least normal number for each zero in a cell that the ground
+// reaches.
+class FilledGround : public ArraySource {
+ public:
+  FilledGround(ArraySource& velocity, const Grid& grid, const Relief& relief)
+      : velocity_(velocity), grid_(grid), relief_(relief) {}
+
+  void read(std::string_view name, const View& into) override;
+
+ private:
+  bool reaches(Index j, Index k, Index i) const;
+
+  ArraySource& velocity_;
+  const Grid& grid_;
+  const Relief& relief_;
+};
+
+}  // namespace millrace::inline files
