@@ -30,6 +30,25 @@ TEST(OrderlyStop, AJobSavesInTimeThoughNoSpareGetsReady) {
   run.world.run_until([&] { return run.world.seen[run.job].saved_step > 0; }, 60);
 }
 
+// Expected to fail. The spare takes over before its disk is known to be full.
+TEST(OrderlyStop, KnownIssueAJobSavesInTimeThoughASpareHasJustFilled) {
+  const auto saved_step = [](double full_until) -> Index {
+    Case settings = small_case(4, kEndless, 1000);
+    settings.resources.min_workers = 4;
+    Running run(3, settings);
+    run.world.machine(4).full_until = full_until;
+    run.world.machine(4).hides_fullness = true;
+    for (Index number = 0; number < 4; ++number) {
+      run.world.machine(number).leaving = true;
+      run.world.run_for(0.25);
+    }
+    run.world.run_for(75);
+    return run.status()["saved_step"];
+  };
+  ASSERT_GT(saved_step(0), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(saved_step(kForEver), 0), "saved_step");
+}
+
 TEST(OrderlyStop, AClusterThatWindsDownSavesEveryShownStepAndStartsNothing) {
   for (const bool is_stopped : {false, true}) {
     Running run(1, small_case(4, kEndless, 1000));

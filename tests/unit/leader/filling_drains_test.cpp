@@ -1,0 +1,70 @@
+// Drains after uneven growth, on disks that the drain's own fragments fill.
+#include <gtest/gtest-spi.h>
+
+#include "leader/weak_saves.hpp"
+#include "leader/wide_job.hpp"
+
+namespace millrace::model {
+namespace {
+
+double bytes_on(const World& world, const Machine& machine) {
+  double bytes = 0;
+  for (const CopyId& copy : machine.disk)
+    if (const Manifest* const manifest = world.store.manifest(copy.dataset);
+        manifest != nullptr && copy.rank >= Rank(0))
+      bytes += static_cast<double>(manifest->shards.at(copy.rank.value).bytes) /
+               static_cast<double>(std::max<Index>(copy.data_fragments, 1));
+  return bytes;
+}
+
+// A finished job takes `share` of the fullest disk, and the first rack has gained `more` workers.
+struct Grown : WideJob {
+  Grown(std::string_view racks, Index ranks, Index more, double share) : WideJob(racks, ranks) {
+    double room = 0;
+    for (const auto& [name, machine] : world.machines.all)
+      room = std::max(room, bytes_on(world, machine) / share);
+    world.watchers.emplace_back([this, room](bool /*is_shown*/) {
+      for (auto& [name, machine] : world.machines.all) {
+        const double bytes = bytes_on(world, machine);
+        fullest = std::max(fullest, bytes / room);
+        machine.stored_bytes = static_cast<Index>(bytes);
+        leave_room(machine, static_cast<Index>(room - bytes));
+      }
+    });
+    for (Index n = 0; n < more; ++n) world.machines.add().info.rack = "a";
+    world.run_for(30);
+  }
+
+  // Stops those that are `drained` after a while.
+  void retire(Range numbers) {
+    for (Index n = numbers.begin; n < numbers.end; ++n) {
+      world.ask("drain", world.machine(n).info.name);
+      world.run_for(0.25);
+    }
+    world.run_for(120);
+    for (Index n = numbers.begin; n < numbers.end; ++n)
+      if (world.leader().workers()[n]["state"] == "drained") stop({n, n + 1});
+    world.run_for(30);
+  }
+
+  double fullest = 0;  // the largest share that any disk has had
+};
+
+// Expected to fail. Repairs go by the last reports, and count nothing that is on its way.
+TEST(FillingDrains, KnownIssueDisksThatWereUnderHalfFullKeepRoomForSaves) {
+  Grown run("aabbccddeeff", 12, 3, 0.45);
+  run.retire({2, 6});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(run.fullest, 0.85), "fullest");
+}
+
+// Expected to fail. What is asked falls as the disks pass half.
+TEST(FillingDrains, KnownIssueTheSecondRackIsKept) {
+  Grown run("aaaaabbbbbcccccdddddeeeee", 24, 12, 0.35);
+  ASSERT_EQ(run.protection()["racks"], 2);
+  run.retire({5, 15});
+  const Index racks = run.protection()["racks"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(racks, 2), "racks");
+}
+
+}  // namespace
+}  // namespace millrace::model
