@@ -33,4 +33,12 @@ ones did. They do not: 7a16b197 was slower than 83ddbbc3 in every pair of every 
 [The manual](../docs/performance.md#this-release-against-040) has those runs. Two steps took 1.45, 1.23 and 1.42 s, against 1.42, 1.41 and 1.48 now.
 The two commits were not timed apart from the others since f52d2683, so that they are the cause is a guess.
 
+A commit with several coordinators then got two more calls to etcd. a22035f7 was timed with three coordinators and 16 workers. The host was busy, and no row differs beyond the scatter.
+
+| Run | 83ddbbc3 | a22035f7 | Ratio of each pair |
+| --- | --- | --- | --- |
+| A job of 200 steps, with a save every 20 | 8.37, 11.14, 8.28 | 9.57, 8.41, 9.18 | 1.14, 0.75, 1.11 |
+| 20 jobs of 2 steps, in turn | 4.40, 5.43, 5.60 | 5.73, 5.22, 4.92 | 1.30, 0.96, 0.88 |
+| 100 of `user add` | 4.59, 5.76, 7.87 | 7.00, 7.96, 7.48 | 1.53, 1.38, 0.95 |
+
 Not timed: saves on 24 workers or more, and the leader's count of racks.

@@ -17,3 +17,7 @@ noise which was smoothed over two cells was still refused for 7 of 8 seeds. The 
 
 **Cost.** A frame within that limit goes unnoticed. That is about 1.4 times the rms of white noise on 16 x 16 cells, and less on larger planes.
 For smooth noise it is up to 2.5 times.
+
+**Still open.** Another model tiled smooth noise 4 x 4, which makes the patches equal, and 9 of 10 seeds were refused. So were 5 of 10 that were smooth over a
+quarter of the box. A floor from the noise's rms would take them, but would also hide more real frames, and a refusal that names its remedy is the lesser harm.
+That was not tried. The tiled case of `test_smooth_noise_is_no_moving_frame_and_hides_none` is expected to fail.

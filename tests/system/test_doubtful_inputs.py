@@ -1,5 +1,7 @@
 """Where a start or a table can be taken in two ways, nothing is changed on a guess."""
 
+import json
+
 import h5py
 import numpy as np
 import pytest
@@ -166,16 +168,34 @@ def test_zeros_in_a_fields_own_ground_are_no_hole_and_hide_none(tmp_path, hole):
     assert ("u breaks off" in done.stderr) == has_hole
 
 
-@pytest.mark.parametrize("hole", [np.s_[3:4], np.s_[2:6], np.s_[2:6, 4:8]])
-def test_a_hole_among_a_fields_own_cubes_is_refused(tmp_path, hole):
-    tables = OPEN | {"grid": {"size": [3.0, 1.0, 3.0], "cells": [24, 16, 24]},
-                     "flow": {"viscosity": 0.002, "pressure_gradient": 0.01},
-                     "surface": {"shape": "cubes", "height": 0.5, "spacing": 1.5}}
-    final_field(tmp_path / "parent", **tables, initial=SYNTHETIC, time={"steps": 20})
+CUBES = {"shape": "cubes", "height": 0.5, "spacing": 1.0}
+
+
+@pytest.mark.parametrize("surface, end, names, hole", [
+    (CUBES, 0.2, "u", np.s_[6:7]), (CUBES, 0.2, "u", np.s_[6:14]),
+    (CUBES, 0.2, "u", np.s_[6:14, 4:8]), (CUBES | {"spacing": [4.0, 0]}, 8.0, "uvw", np.s_[:12])])
+def test_a_hole_among_a_fields_own_cubes_is_refused(tmp_path, surface, end, names, hole):
+    tables = OPEN | {"grid": {"size": [4.0, 1.0, 1.0], "cells": [64, 32, 16]},
+                     "flow": {"viscosity": 0.002, "pressure_gradient": 0.01}, "surface": surface}
+    final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
+                time={"end_time": end})
     with h5py.File(tmp_path / "parent" / "final.h5", "r+") as file:
-        file["u"][hole] = 0
+        for name in names:
+            file[name][hole] = 0
     path = write_case(tmp_path / "child.toml", **tables, initial=after("parent"), time=ONE_STEP)
-    millrace("run", path, "--out", tmp_path / "child", status=2)
+    said = millrace("run", path, "--out", tmp_path / "child", status=2).stderr
+    assert "its writer may have stopped early" in said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="plan does not estimate the seepage")
+def test_plan_foresees_the_step_over_a_hill_on_coarse_cells(tmp_path):
+    final_field(tmp_path / "flow", walls=OPEN["walls"], flow={"re_bulk": 2800},
+                initial={"kind": "synthetic"},
+                grid={"size": [4.0, 1.0, 2.0], "cells": [32, 32, 16], "stretch": 1.4},
+                surface={"shape": "sinusoid", "height": 0.2, "spacing": [2.0, 0]},
+                time={"end_time": 4.0})
+    planned = json.loads(millrace("plan", tmp_path / "flow.toml", "--json").stdout)["steps"]
+    assert read_summary(tmp_path / "flow")["steps"] < 2 * planned
 
 
 def test_all_rows_of_a_block_have_names_or_none(tmp_path):

@@ -411,15 +411,18 @@ def test_white_noise_is_no_moving_frame_and_hides_none(start, tmp_path, seed, fr
     assert not frame or "the mean of w misses the walls' velocity" in said
 
 
-@pytest.mark.parametrize("cells, frame", [(1, 0.0), (2, 0.0), (4, 0.0), (2, 0.2)])
-def test_smooth_noise_is_no_moving_frame_and_hides_none(start, tmp_path, cells, frame):
+@pytest.mark.parametrize("cells, frame, tiles", [
+    (1, 0.0, 1), (2, 0.0, 1), (4, 0.0, 1), (2, 0.2, 1),
+    pytest.param(2, 0.0, 4, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="its patches are all alike"))])
+def test_smooth_noise_is_no_moving_frame_and_hides_none(start, tmp_path, cells, frame, tiles):
     faces = np.tanh(2.0 * np.linspace(-1, 1, 65)) / np.tanh(2.0)
     mean = 1.5 * (1 - ((faces[1:] + faces[:-1]) / 2)**2)
-    noise = np.random.default_rng(0).normal(size=(2, 64, 32, 32))
+    noise = np.random.default_rng(0).normal(size=(2, 64, 32 // tiles, 32 // tiles))
     waves = np.ix_(*(2 * np.pi * cells * np.fft.fftfreq(count) for count in noise.shape[1:]))
     kept = np.exp(-sum(k**2 for k in waves) / 2)
     noise = np.fft.ifftn(np.fft.fftn(noise, axes=(1, 2, 3)) * kept, axes=(1, 2, 3)).real
-    u, w = 0.05 * noise / noise.std()
+    u, w = np.tile(0.05 * noise / noise.std(), (tiles, tiles))
     write_field(tmp_path / "start",
                 {"u": mean[:, None, None] + u, "v": np.zeros((65, 32, 32)), "w": w - frame})
     said = start(2 if frame else 0, flow={"re_bulk": 2800},

@@ -1,7 +1,5 @@
 #include "files/import/filled_ground.hpp"
 
-#include <limits>
-
 namespace millrace::inline files {
 
 bool FilledGround::reaches(Index j, Index k, Index i) const {
@@ -21,8 +19,7 @@ void FilledGround::read(std::string_view name, const View& into) {
   for (Index j = into.box.y.begin; j < into.box.y.end; ++j)
     for (Index k = into.box.z.begin; k < into.box.z.end; ++k)
       for (Index i = into.box.x.begin; i < into.box.x.end; ++i)
-        if (into(j, k, i) == 0 && reaches(j, k, i))
-          into(j, k, i) = std::numeric_limits<double>::min();
+        if (into(j, k, i) == 0 && reaches(j, k, i)) into(j, k, i) = kZeroInGround;
 }
 
 }  // namespace millrace::inline files

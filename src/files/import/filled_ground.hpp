@@ -1,13 +1,16 @@
 // Rounding may leave a velocity exactly 0 in solid ground, where that is no sign of missing data.
 #pragma once
 
+#include <limits>
+
 #include "case/relief.hpp"
 #include "grid/view.hpp"
 
 namespace millrace::inline files {
 
-// The same velocities, with the least normal number for each zero in a cell that the ground
-// reaches.
+inline constexpr double kZeroInGround = std::numeric_limits<double>::min();
+
+// The same velocities, with that for each zero in a cell that the ground reaches.
 class FilledGround : public ArraySource {
  public:
   FilledGround(ArraySource& velocity, const Grid& grid, const Relief& relief)

@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "analysis/cubic.hpp"
+#include "files/import/filled_ground.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -125,6 +126,11 @@ double noise_of_mean(const Plane& values) {
   return std::sqrt((means - means.mean()).square().mean() / static_cast<double>(means.size()));
 }
 
+// Those along x that have fluid, in all of which it is 0.
+Index empty_lines(const Plane& u) {
+  return ((u == 0).rowwise().any() && (u == 0 || u == kZeroInGround).rowwise().all()).count();
+}
+
 void read_plane(ArraySource& velocity, const char* name, Index j, Plane& into) {
   velocity.read(name, View::packed(into.data(), {{j, j + 1}, {0, into.rows()}, {0, into.cols()}}));
 }
@@ -168,8 +174,7 @@ Survey survey_of(const Grid& grid, ArraySource& velocity) {
     }
     survey.bulk_velocity += survey.mean_u.back() * grid.dy(j);
     survey.rms_u += layer.u.square().mean() * grid.dy(j);
-    if (j > 0 && j + 1 < ny)
-      survey.empty_share += static_cast<double>((layer.u == 0).rowwise().all().count());
+    if (j > 0 && j + 1 < ny) survey.empty_share += static_cast<double>(empty_lines(layer.u));
     survey.rms_speed += (layer.u.square().mean() + layer.w.square().mean()) * grid.dy(j);
     const std::array<Plane, 3> terms = layer.divergence_terms<false>(grid, j);
     const Plane divergence = sum_of(terms);
