@@ -316,3 +316,29 @@ def test_callers_cannot_take_the_descriptors_that_the_records_need(start_cluster
     resource.prlimit(lone["pid"], resource.RLIMIT_NOFILE, (64, 256))
     wait_until(lambda: b"raise its limit" in api.send(
         "GET", "/v1/nodes", connection=kept).getresponse().read())
+
+
+class Refused(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="the sick disks cannot note the copy")
+def test_a_moved_folder_beside_two_sick_disks_stops_no_request(start_cluster, sicken, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        moved, *others = nodes.coordinators
+        troubles = [sicken(nodes, name) for name in others]
+        nodes.wait_for_all()
+        for folder in troubles:
+            (folder / "hangs").touch()
+        nodes.kill(moved)
+        nodes.put_back(moved, nodes.data(moved).rename(tmp_path / "old"))
+        nodes.start(moved)
+
+        def outcome():
+            with contextlib.suppress(OSError):
+                status, body = Api(cluster, moved).get("/v1/jobs")
+                return (status == 200 or "make room on it" in body["error"]) and status
+
+        if wait_until(outcome) != 200:
+            raise Refused

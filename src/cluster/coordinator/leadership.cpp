@@ -229,8 +229,8 @@ std::optional<std::string> Leadership::await_noted_restores() const {
     });
     if (is_open && monotonic_seconds() < deadline) continue;
     if (noted < std::min(site_.majority(), std::ssize(circle)))
-      return "the records have been restored, and most coordinators have yet to note that on their "
-             "disks";
+      return "a coordinator's folder has been restored or copied, and most coordinators have yet "
+             "to note that on their disks; if one of those is full, make room on it";
     has_awaited_restores_ = true;
     return std::nullopt;
   }
