@@ -30,6 +30,8 @@ inline constexpr AllowedRange kFinite{-kLargestNumber, kLargestNumber, "a finite
 
 // The version of a stored case that has a key which is new in 0.4.0.
 inline constexpr Index kVersionOfThingsInFlow = 4;
+// A drive's phase, and the keys that settle what a map or a start means.
+inline constexpr Index kVersionOfDeclaredInputs = 5;
 
 inline Setting since(Index version, Setting setting) {
   setting.since_version = version;

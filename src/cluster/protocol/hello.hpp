@@ -11,7 +11,7 @@
 namespace millrace::inline protocol {
 
 // Nodes talk only if theirs are equal. Releases up to 0.3.0 name none, and count as 1.
-inline constexpr Index kProtocolVersion = 3;
+inline constexpr Index kProtocolVersion = 4;
 
 Bytes workers_hello();
 
