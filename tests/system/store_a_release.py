@@ -10,6 +10,7 @@ It writes these archives, or else all of them:
   every form that a user can keep: saved in fragments, exported, archived, packed and half unpacked.
 - `site`, as stored/sites/NAME.tar.xz, has a farm under a gusty wind and a flow over mapped ground,
   with local averages, boxes, joined records, a receipt, and kept copies.
+- `bent`, as stored/bent/NAME.tar.xz, has branches under periodic drives; see bent_starts.py.
 - Those of interruptions.py, in stored/interrupted/NAME/, have clusters that were stopped in the
   middle of something.
 
@@ -23,6 +24,7 @@ import h5py
 import numpy as np
 
 from archives import GRID, INTERRUPTED, SITES, STORED, STUDIES, new_cluster, write_archive
+from bent_starts import store_bent_starts
 from cluster import BINARY, Cluster, is_first_release, millrace, wait_until, write_case
 from interruptions import SCENES
 
@@ -147,7 +149,8 @@ if __name__ == "__main__":
     name, *wanted = sys.argv[1:]
     archives = {"queue": (store_queue, STORED / f"{name}.tar.xz"),
                 "study": (store_study, STUDIES / f"{name}.tar.xz"),
-                "site": (store_site, SITES / f"{name}.tar.xz")}
+                "site": (store_site, SITES / f"{name}.tar.xz"),
+                "bent": (store_bent_starts, STORED / "bent" / f"{name}.tar.xz")}
     for scene, store in SCENES.items():
         archives[scene] = store, INTERRUPTED / name / f"{scene}.tar.xz"
     for each in wanted or archives:
