@@ -75,4 +75,11 @@ Key averages_key() {
           .members = {"keep", "phases", "period", "y"}};
 }
 
+double first_phase_of(const AverageSettings& average, const Case& settings) {
+  const auto& wave = settings.walls.oscillation;
+  if (wave && wave->period == average.period) return oscillation_phase(settings);
+  const auto& pulsation = drives_of(settings).pulsation;
+  return pulsation && pulsation->period == average.period ? pulsation_phase(settings) : 0;
+}
+
 }  // namespace millrace::inline cases

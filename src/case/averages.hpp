@@ -12,7 +12,8 @@ struct AverageSettings {
   bool keeps_x = false;
   bool keeps_z = false;
   Index phases = 1;
-  // Valid if there are several phases. The phase is 2 pi t / period - wavenumber x.
+  // Valid if there are several phases. The phase is 2 pi t / period - wavenumber x, plus
+  // first_phase_of.
   double period = 1;
   double wavenumber = 0;
   Range heights;  // of cells
@@ -29,5 +30,8 @@ struct LocalAverageSettings {
 inline const std::vector<AverageSettings>& local_averages_of(const Case& settings) {
   return settings.own.of<LocalAverageSettings>().averages;
 }
+
+// That of the drive with the average's period, or else 0. The walls come before the pulsation.
+double first_phase_of(const AverageSettings& average, const Case& settings);
 
 }  // namespace millrace::inline cases

@@ -5,6 +5,7 @@
 #include "base/json.hpp"
 #include "base/portable_math.hpp"
 #include "case/extremes.hpp"
+#include "case/phases.hpp"
 #include "case/scales.hpp"
 #include "case/timetables.hpp"
 
@@ -19,7 +20,8 @@ double drive_at(const Case& settings, double time) {
   const Drives& drives = drives_of(settings);
   double drive = drives.along_x ? drives.along_x->at(time) : first_drive(settings.flow);
   if (const auto& pulsation = drives.pulsation)
-    drive += pulsation->amplitude * portable::sin(pulsation->frequency() * time);
+    drive += pulsation->amplitude *
+             portable::sin(pulsation->frequency() * time + pulsation_phase(settings));
   return drive;
 }
 
@@ -76,6 +78,11 @@ terms::Limits Drives::limits(const Case& settings) {
 }
 
 double bulk_velocity_at(const Case& settings, double time) { return drive_at(settings, time); }
+
+double first_pulse_of_bulk(const Case& settings) {
+  const auto& steady = settings.flow.bulk_velocity;
+  return steady ? drive_at(settings, 0) - *steady : 0;
+}
 
 double pressure_gradient_at(const Case& settings, double time) {
   return settings.flow.bulk_velocity ? 0 : drive_at(settings, time);
@@ -134,8 +141,8 @@ double mean_added_force(const Case& settings, double from, double to) {
   double force = drives.along_x ? drives.along_x->mean(from, to) - first_drive(settings.flow) : 0;
   if (const auto& pulsation = drives.pulsation) {
     const double frequency = pulsation->frequency(), half = frequency * (to - from) / 2;
-    force +=
-        pulsation->amplitude * portable::sin(frequency * from + half) * portable::sin(half) / half;
+    const double middle = frequency * from + half + pulsation_phase(settings);
+    force += pulsation->amplitude * portable::sin(middle) * portable::sin(half) / half;
   }
   return force;
 }

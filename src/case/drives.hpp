@@ -1,4 +1,5 @@
-// What drives a flow at any time. The members of Case hold each drive's value at time 0.
+// What drives a flow at any time. The members of Case hold each drive's value at time 0, without
+// the pulsation.
 #pragma once
 
 #include <numbers>
@@ -9,7 +10,8 @@
 
 namespace millrace::inline cases {
 
-// amplitude sin(2 pi t / period), on top of the bulk velocity or the pressure gradient.
+// amplitude sin(2 pi t / period + phase), on top of the bulk velocity or the pressure gradient.
+// case/phases.hpp has the phase.
 struct Pulsation {
   double amplitude = 0;
   double period = 1;
@@ -54,6 +56,8 @@ InPlane wind_at(const Case& settings, double time, StepSpan step = {});  // 0 if
 InPlane wall_velocity_at(const Case& settings, std::size_t side, double time, StepSpan step = {});
 // That, less its value at time 0.
 InPlane wall_shift_at(const Case& settings, std::size_t side, double time);
+// What a pulsation adds to an imposed bulk velocity at time 0; else 0.
+double first_pulse_of_bulk(const Case& settings);
 double greatest_friction_velocity(const Case& settings);  // that is expected
 
 // Whether it pulsates, or any timetable that moves the fluid varies.

@@ -79,6 +79,8 @@ void read_pulsation(const Entry& entry, Case& c) {
   const Pulsation pulsation{section.require({{"amplitude"}, "0.5"}).number(kFinite),
                             section.require({{"period"}, "8.0"}).number(kPositive)};
   c.own.edit<Drives>().pulsation = pulsation;
+  if (const auto phase = section.find("phase"))
+    c.own.edit<Origins>().given.pulsation = phase->number(kPhases);
 }
 
 // It names a dataset beside the velocity's, and columns of the diagnostics.
@@ -243,16 +245,18 @@ KeyTable flow_table() {
               terms::Rotation::rotation_key(),
               terms::Rotation::wind_key(),
               {"pulsation",
-               {DRIVE_SETTING(flow, pulsation)},
+               {DRIVE_SETTING(flow, pulsation),
+                ORIGIN_SETTING("flow.pulsation_phase", given.pulsation)},
                read_pulsation,
                kFixed,
                unturned,
-               {"amplitude", "period"}},
+               {"amplitude", "period", "phase"}},
               {"frame_velocity", {SETTING(flow.frame_velocity)}, read_frame},
           },
       .derived = {SETTING(flow.expected_bulk_velocity), SETTING(flow.expected_friction_velocity),
                   DRIVE_SETTING(flow, greatest_speed), DRIVE_SETTING(flow, greatest_friction),
-                  DRIVE_SETTING(flow, strongest_time), DRIVE_SETTING(flow, strongest_flow_rate)},
+                  DRIVE_SETTING(flow, strongest_time), DRIVE_SETTING(flow, strongest_flow_rate),
+                  ORIGIN_SETTING("initial.inherited", inherited)},
       .complete = complete_flow};
 }
 

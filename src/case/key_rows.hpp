@@ -3,6 +3,7 @@
 
 #include "case/drives.hpp"
 #include "case/key.hpp"
+#include "case/phases.hpp"
 
 #define SETTING MILLRACE_SETTING
 // The settings and the reader of a key that sets one member to `entry.reading`.
@@ -27,6 +28,7 @@ inline constexpr bool kMayChange = true;
 inline constexpr AllowedRange kPositive{kSmallestNumber, kLargestNumber, "a positive number"};
 inline constexpr AllowedRange kNotNegative{0, kLargestNumber, "a number that is 0 or more"};
 inline constexpr AllowedRange kFinite{-kLargestNumber, kLargestNumber, "a finite number"};
+inline constexpr AllowedRange kPhases{-6.3, 6.3, "an angle in radians, from -2 pi to 2 pi"};
 
 // The version of a stored case that has a key which is new in 0.4.0.
 inline constexpr Index kVersionOfThingsInFlow = 4;
@@ -50,6 +52,13 @@ InPlane read_velocity(const Entry& entry, std::optional<VelocityInTime>& lines);
     using Settings = Drives;           \
     return OWN_SETTING(table, member); \
   }())
+// Likewise for Origins.
+#define ORIGIN_SETTING(path, member)                                                  \
+  Setting {                                                                           \
+    path, [](const Case& c) { return Json(origins_of(c).member); },                   \
+        [](Case& c, const Json& json) { json.get_to(c.own.edit<Origins>().member); }, \
+        kVersionOfDeclaredInputs                                                      \
+  }
 AllowedRange heights_of(const Grid& grid);
 // Of a layer between the walls.
 double thickness(const Entry& entry, const Case& c);

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <complex>
 
+#include "case/drives.hpp"
 #include "case/scales.hpp"
 #include "case/terms/canopy.hpp"
 #include "case/terms/rotation.hpp"
@@ -61,7 +62,7 @@ Profile solve_driven(const Case& settings, const std::vector<double>& damping) {
   };
   const double unforced = bulk_at(0);
   return solve_linear(settings, damping,
-                      (*flow.bulk_velocity - unforced) / (bulk_at(1) - unforced));
+                      (bulk_velocity_at(settings, 0) - unforced) / (bulk_at(1) - unforced));
 }
 
 }  // namespace

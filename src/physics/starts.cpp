@@ -7,6 +7,7 @@
 #include "base/bytes.hpp"
 #include "base/dispatch.hpp"
 #include "base/portable_math.hpp"
+#include "case/drives.hpp"
 #include "case/extremes.hpp"
 #include "case/scales.hpp"
 #include "physics/eddies.hpp"
@@ -193,7 +194,7 @@ std::vector<InPlane> start_profile(const Case& settings) {
   for (Index j = 0; j < grid.ny(); ++j) mean += shape(grid.y(j)) * grid.dy(j) / height_of(grid);
   const InPlane walls = mean_wall_velocity(settings);
   const InPlane sliding = sliding_velocity(settings);
-  InPlane size{(flow.expected_bulk_velocity - walls[0]) / mean, 0};
+  InPlane size{(flow.expected_bulk_velocity + first_pulse_of_bulk(settings) - walls[0]) / mean, 0};
   if (laminar && flow.pressure_gradient && flow.viscosity > 0)
     size[0] = share * share * share * *flow.pressure_gradient / (3 * flow.viscosity) / mean;
   if (const auto& wind = flow.geostrophic_wind)

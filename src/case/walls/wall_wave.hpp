@@ -1,4 +1,5 @@
-// The part of w on the walls without slip that oscillates, as Oscillation says.
+// The part of w on the walls without slip that oscillates, as Oscillation says. Its phase at time
+// 0 is in case/phases.hpp.
 #pragma once
 
 #include <cmath>
@@ -20,11 +21,14 @@ class WallWave {
       c.walls.oscillation = {section.require({{"amplitude"}, "0.5"}).number(kFinite),
                              section.require({{"period"}, "8.0"}).number(kPositive),
                              number_or(section, "wavenumber", kFinite, 0)};
+      if (const auto phase = section.find("phase"))
+        c.own.edit<Origins>().given.oscillation = phase->number(kPhases);
     };
     return {{.name = "oscillation",
-             .settings = {SETTING(walls.oscillation)},
+             .settings = {SETTING(walls.oscillation),
+                          ORIGIN_SETTING("walls.oscillation_phase", given.oscillation)},
              .read = read,
-             .members = {"amplitude", "period", "wavenumber"}}};
+             .members = {"amplitude", "period", "wavenumber", "phase"}}};
   }
   // Makes it periodic in the box, once the grid is read.
   static void fit_to_box(const Section& grid, Case& c) {
@@ -68,7 +72,9 @@ class WallWave {
 
   void set_time(double time) {
     if (!exists()) return;
-    const double phase = wave_frequency_in_frame(*settings_) * time;
+    const double phase = wave_frequency_in_frame(*settings_) * time +
+                         oscillation_phase(*settings_) -
+                         oscillation().wavenumber * first_x_at(*settings_, 0);
     const double sine = oscillation().amplitude * portable::sin(phase);
     const double cosine = oscillation().amplitude * portable::cos(phase);
     for (Index n = 0; n < x_.size(); ++n) values_[n] = sine * cosines_[n] - cosine * sines_[n];

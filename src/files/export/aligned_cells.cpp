@@ -6,6 +6,7 @@
 #include <unsupported/Eigen/FFT>
 
 #include "base/wrong_bits.hpp"
+#include "case/phases.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -29,8 +30,9 @@ void shift_lines(std::span<double> lines, Index count, double cells) {
 
 }  // namespace
 
-void shift_to_walls(std::span<double> lines, const Grid& grid, double frame_velocity, double time) {
-  if (const double moved = std::fmod(frame_velocity * time, grid.lx); moved != 0)
+void shift_to_walls(std::span<double> lines, const Case& settings, double time) {
+  const Grid& grid = settings.grid;
+  if (const double moved = std::fmod(first_x_at(settings, time), grid.lx); moved != 0)
     shift_lines(lines, grid.nx, moved / grid.dx());
 }
 
@@ -59,10 +61,10 @@ const View& AlignedCells::values_of(Variable variable) {
   }
   std::vector<double>& values = storage_[index_of(variable)];
   values = fetched;
-  shift_to_walls(values, grid, field_.frame_velocity, field_.time);
+  shift_to_walls(values, settings_, field_.time);
   require_as_read(word_sum(fetched), sum, name);
   // No sum outlasts a shift, so it is made twice.
-  shift_to_walls(fetched, grid, field_.frame_velocity, field_.time);
+  shift_to_walls(fetched, settings_, field_.time);
   sum_ += word_sum(fetched);
   return view = View::packed(values.data(), box);
 }

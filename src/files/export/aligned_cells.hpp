@@ -12,7 +12,7 @@ namespace millrace::inline files {
 
 // Each line along x is shifted through its Fourier series, so the field stays free of divergence
 // and keeps its spectrum. Only the shortest wave, of two cells, cannot be shifted, and is weakened.
-void shift_to_walls(std::span<double> lines, const Grid& grid, double frame_velocity, double time);
+void shift_to_walls(std::span<double> lines, const Case& settings, double time);
 
 // Values are as stored: u is still relative to the frame. Each variable is fetched once, if needed.
 class AlignedCells : public ArraySource {

@@ -2,6 +2,7 @@
 #include <sstream>
 
 #include "case/lattice.hpp"
+#include "case/phases.hpp"
 #include "files/export/aligned_cells.hpp"
 #include "files/export/dataset_sequence.hpp"
 #include "files/export/series_files.hpp"
@@ -128,8 +129,7 @@ class PlaneReader {
     own_.resize(layer.size());
     if (!plane_.is_on_lattice()) {
       std::ranges::transform(layer, own_.begin(), value_of);
-      if (plane_.aligned && plane_.normal != "x")
-        shift_to_walls(own_, settings_.grid, settings_.flow.frame_velocity, at.time);
+      if (plane_.aligned && plane_.normal != "x") shift_to_walls(own_, settings_, at.time);
       return;
     }
     // A lattice is stored with y fastest.
@@ -224,8 +224,8 @@ void update_plane(JobResults& job, const SeriesOf<PlaneSettings>& series, const 
   for (const char axis : axes_in_file(plane)) contents.shape.push_back(along(lattice, axis).count);
   if (plane.single_precision) contents.numbers = hdf5::Writer::Numbers::single;
   if (plane.normal != "x" && !plane.aligned)
-    contents.shifts = series.of_instants(
-        [&](const Instant& at) { return settings.flow.frame_velocity * at.time; });
+    contents.shifts =
+        series.of_instants([&](const Instant& at) { return first_x_at(settings, at.time); });
   update_file(job, series, contents, lock);
   if (!plane.aligned) return;
   lock.require_held();

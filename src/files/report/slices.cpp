@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "analysis/variables.hpp"
+#include "case/phases.hpp"
 #include "case/relief.hpp"
 #include "case/units.hpp"
 #include "files/report/figures.hpp"
@@ -22,9 +23,9 @@ struct Picture {
 };
 
 // In the walls' frame: each cell of `box` gets the value on the moving grid's face that lies in it.
-std::vector<double> read_u(const StoredDataset& save, const Box& box) {
+std::vector<double> read_u(const StoredDataset& save, const Case& settings, const Box& box) {
   const FieldInfo& field = save.header.field;
-  const double moved = std::fmod(field.frame_velocity * field.time, field.grid.lx);
+  const double moved = std::fmod(first_x_at(settings, field.time), field.grid.lx);
   const Index shift = wrap(static_cast<Index>(std::floor(moved / field.grid.dx())), field.grid.nx);
   std::vector<double> values(box.size());
   for (const Index first : {shift - field.grid.nx, shift}) {
@@ -70,7 +71,8 @@ Json side_view(const StoredDataset& save, const Case& settings) {
   const Box box{{0, grid.ny()}, {0, 1}, {0, std::min(grid.nx, kLongestLine)}};
   // Each line costs a whole chunk of every shard that it crosses.
   const bool has_few_lines = grid.ny() <= 2 * kSideRows;
-  const std::vector<double> values = has_few_lines ? read_u(save, box) : std::vector<double>();
+  const std::vector<double> values =
+      has_few_lines ? read_u(save, settings, box) : std::vector<double>();
   const Index stride = ceil_div(box.x.size(), kMostColumns);
   const double length = grid.dx() * static_cast<double>(box.x.size());
   const double bottom = grid.y_faces.front(), top = grid.y_faces.back();
@@ -79,7 +81,7 @@ Json side_view(const StoredDataset& save, const Case& settings) {
     const double y = std::lerp(top, bottom, (static_cast<double>(row) + 0.5) / kSideRows);
     const Index cell = cell_at_height(grid, y);
     if (!has_few_lines) {
-      const std::vector<double> line = read_u(save, {{cell, cell + 1}, box.z, box.x});
+      const std::vector<double> line = read_u(save, settings, {{cell, cell + 1}, box.z, box.x});
       for (Index i = 0; i < box.x.end; i += stride)
         picture.values.push_back(pixel_of(line[i], settings, i, y, 0));
       continue;
@@ -102,7 +104,7 @@ Json top_view(const StoredDataset& save, Index j, const Case& settings) {
   const Box box = grid.cells().intersect({{j, j + 1}, {0, kMostRows}, {0, kMostColumns}});
   const double length = grid.dx() * static_cast<double>(box.x.size());
   const double width = grid.dz() * static_cast<double>(box.z.size());
-  Picture picture{box.x.size(), length / width, read_u(save, box)};
+  Picture picture{box.x.size(), length / width, read_u(save, settings, box)};
   for (Index n = 0; n < box.size(); ++n)
     picture.values[n] =
         pixel_of(picture.values[n], settings, n % picture.columns, grid.y(j), n / picture.columns);

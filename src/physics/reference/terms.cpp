@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "case/phases.hpp"
 #include "case/terms/forces.hpp"
 #include "case/terms/sponge.hpp"
 
@@ -94,7 +95,7 @@ double mapped_forces(const WholeGrid& whole, const Level& now, int field, Cell c
   const Case& settings = whole.settings;
   const Grid& grid = whole.grid;
   const double x = static_cast<double>(cell[kU]) - (field == kU ? 0.5 : 0) +
-                   settings.flow.frame_velocity * now.time / grid.dx();
+                   first_x_at(settings, now.time) / grid.dx();
   const auto value_of = [&](const CellMap& map) {
     double sum = 0, heights = 0;
     for (const Cell side : {cell, field == kV || field == kW ? moved(cell, field, -1) : cell}) {

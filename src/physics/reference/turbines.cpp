@@ -2,6 +2,7 @@
 
 #include <numbers>
 
+#include "case/phases.hpp"
 #include "case/terms/turbines.hpp"
 
 namespace millrace::inline physics::reference {
@@ -41,7 +42,7 @@ WholeField kernel_of(const WholeGrid& whole, const Turbine& turbine, int c, doub
       return std::remainder(place + shift - turbine.position[axis], length);
     };
     const double z = from_centre(kW, grid.dz(), 0, grid.lz);
-    const double shift = whole.settings.flow.frame_velocity * time + z * normal[kW] / normal[kU];
+    const double shift = first_x_at(whole.settings, time) + z * normal[kW] / normal[kU];
     const double x = from_centre(kU, grid.dx(), shift, grid.lx);
     const double beyond = std::hypot(z / normal[kU], grid.y(cell[kV]) - hub) - radius;
     const double out = std::clamp(beyond / (Turbines::kCellsInRim * size), -1.0, 1.0);

@@ -4,6 +4,7 @@
 #include <numbers>
 
 #include "case/drives.hpp"
+#include "case/phases.hpp"
 
 namespace millrace::inline physics::reference {
 
@@ -39,8 +40,9 @@ double WholeGrid::ghost(int field, Cell c, double time, double inside) const {
   const double frame = settings.flow.frame_velocity;
   if (field == kU) return 2 * (u - frame) - inside;
   const Oscillation wave = walls.oscillation.value_or(Oscillation{});
-  const double x = (static_cast<double>(c[kU]) + 0.5) * grid.dx() + frame * time;
-  const double phase = 2 * std::numbers::pi * time / wave.period - wave.wavenumber * x;
+  const double x = (static_cast<double>(c[kU]) + 0.5) * grid.dx() + first_x_at(settings, time);
+  const double phase =
+      2 * std::numbers::pi * time / wave.period + oscillation_phase(settings) - wave.wavenumber * x;
   return 2 * (w + wave.amplitude * std::sin(phase)) - inside;
 }
 
