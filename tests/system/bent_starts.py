@@ -26,7 +26,8 @@ DT, PARENT_STEPS, STEPS, RUNNING_STEPS = 0.01, 67, 10, 3030
 
 def write_drive(folder, name, steps, **tables):
     return write_case(
-        folder / f"{name}.toml", grid={"size": [2.0, 2.0, 1.0], "cells": [8, 16, 4], "stretch": 0.0},
+        folder / f"{name}.toml",
+        grid={"size": [2.0, 2.0, 1.0], "cells": [8, 16, 4], "stretch": 0.0},
         time={"steps": steps, "dt": DT}, solver={"scheme": "rk3"}, resources={"workers": 1},
         **DRIVES[name], **tables)
 
