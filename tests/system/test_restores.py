@@ -179,7 +179,7 @@ def test_a_disk_that_returns_after_its_loss_was_accepted_joins_afresh(start_clus
         (nodes.data(survivor) / "sole-survivor").touch()
         nodes.start(survivor, emptied)
         nodes.wait_for_refusal("older than those seen")
-        cluster.command("cluster", "accept-loss")
+        cluster.command("cluster", "accept-loss", "--delete-saves")
         job = cluster.submit(case())
         rows = cluster.watch(job)
         nodes.start(late)
@@ -252,7 +252,7 @@ def test_a_backup_brings_back_a_job_whose_save_has_moved_since(start_cluster, ca
         nodes.put_back(lone, tmp_path / "backup")
         nodes.start(lone)
         nodes.wait_for_refusal("older than those seen")
-        cluster.command("cluster", "accept-loss")
+        cluster.command("cluster", "accept-loss", "--delete-saves")
         wait_until(lambda: cluster.command(
             "export", job, "--out", tmp_path / "after", status=None).returncode == 0)
     assert (tmp_path / "after" / "final.h5").read_bytes() == field
@@ -303,7 +303,7 @@ def test_a_backup_exports_a_job_that_has_been_archived_since(
             nodes.start(last)
         nodes.start(lone)
         nodes.wait_for_refusal("older than those seen")
-        cluster.command("cluster", "accept-loss", *["--delete-saves"] * has_seen_more)
+        cluster.command("cluster", "accept-loss", "--delete-saves")
         if "calls a later leader" in one_worker:
             note = nodes.data(first) / "testimony.json"
             wait_until(lambda: '"era":1' in note.read_text().replace(" ", ""))

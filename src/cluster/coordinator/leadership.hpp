@@ -61,9 +61,6 @@ class Leadership {
   // Whether one has. Nothing while that is open.
   std::optional<bool> is_refuted() const;
   std::optional<std::string> complaint() const { return view(std::mem_fn(&Leader::complaint)); }
-  // Whether the administrator has been shown that.
-  bool has_warned() const { return has_warned_; }
-  void note_warning() { has_warned_ = true; }
 
   void set_user(const std::string& name, const std::optional<std::string>& token_digest);
 
@@ -93,7 +90,6 @@ class Leadership {
   std::mutex store_mutex_;             // for changes
   std::atomic<bool> started_ = false;  // both threads exist
   std::atomic<bool> loaded_ = false;
-  std::atomic<bool> has_warned_ = false;
   mutable std::atomic<bool> has_awaited_restores_ = false;
   std::atomic<Index> commits_ = 0;
   std::atomic<double> commit_seconds_ = 0;

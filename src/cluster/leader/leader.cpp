@@ -333,10 +333,8 @@ void Leader::on_request(double now, Index request_id, const Request& request) {
     update_storage(state_->cluster);
   Answer answer;
   if (request.action == "accept-loss") {
-    std::optional<bool> deletes;
-    read_member(request.body, "delete_saves", deletes);
     if (const auto objection =
-            state_->timeline.objection(deletes, request.body.value("was_warned", false)))
+            state_->timeline.objection(request.body.value("delete_saves", false)))
       return state_->objections.push_back({request_id, {400, {{"error", *objection}}}});
     answer = [reply = state_->accept_loss(request)] { return reply; };
   } else if (state_->timeline.is_behind()) {

@@ -138,18 +138,10 @@ std::string Timeline::complaint() const {
       list_of(ahead_));
 }
 
-std::string Timeline::appeal() const {
-  has_appealed_ = true;
-  return roll_call_.appeal();
-}
-
-std::optional<std::string> Timeline::objection(std::optional<bool> deletes, bool was_warned) const {
-  // An order that does not say so means deletion only where there has been no wait for it to end.
-  // A leader that waits commits nothing, so a term without a mark may have had one.
-  const bool is_plain = !has_appealed_ && (was_warned || cluster_.term == written_.term + 1);
-  if (is_behind() && !deletes.value_or(is_plain))
+std::optional<std::string> Timeline::objection(bool deletes) const {
+  if (is_behind() && !deletes)
     return "nothing was done, because going on would now delete saves: " + complaint();
-  if (lacks_witnesses() && deletes.value_or(false))
+  if (lacks_witnesses() && deletes)
     return "nothing was done, because no newer saves are known of: " + appeal();
   return std::nullopt;
 }
@@ -170,7 +162,6 @@ bool Timeline::accept_loss() {
   // Nothing newer is known of, so nothing is given up: a witness that calls later is still heeded.
   const bool was_waiting = lacks_witnesses();
   roll_call_ = {};
-  if (was_waiting) has_appealed_ = true;
   if (!is_behind()) return was_waiting;
   cluster_.notes.emplace_back("the administrator has accepted the loss of the newer records");
   cluster_.era = ++latest_era_;

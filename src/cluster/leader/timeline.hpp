@@ -47,12 +47,11 @@ class Timeline {
   bool is_behind() const { return is_refuted() || is_damaged_; }
   // A sentence for people, if it is behind.
   std::string complaint() const;
-  // Another, if it lacks witnesses. It takes note that somebody may act on this advice.
-  std::string appeal() const;
+  // Another, if it lacks witnesses.
+  std::string appeal() const { return roll_call_.appeal(); }
 
-  // Why `accept_loss` would not now do what the sender of an order meant, if so. The order may say
-  // whether it `deletes` saves. The administrator `was_warned` if shown this leader's complaint.
-  std::optional<std::string> objection(std::optional<bool> deletes, bool was_warned) const;
+  // Why `accept_loss` would not now do what an order says, which `deletes` saves or keeps them.
+  std::optional<std::string> objection(bool deletes) const;
   // On the administrator's word: goes on from these records, and gives up whatever is newer.
   // Returns false if nothing was amiss.
   bool accept_loss();
@@ -78,7 +77,6 @@ class Timeline {
   std::set<NodeName> ahead_;
   Index latest_era_ = 0;   // among those
   double refuted_at_ = 0;  // a steady date
-  mutable bool has_appealed_ = false;
   Index latest_job_ = 0;
   Index latest_date_ = 0;
   Index given_up_to_ = 0;  // as in Mark

@@ -111,7 +111,7 @@ struct Leftovers : testing::Test {
     world.store = std::move(backup);
     world.run_until([&] { return world.has_leader() && world.leader().complaint(); }, 10);
     world.run_for(5);
-    world.ask("accept-loss", "");
+    world.ask("accept-loss", "", {{"delete_saves", true}});
   }
   const Manifest& save() const { return world.store.manifests.begin()->second; }
   Index count() const {

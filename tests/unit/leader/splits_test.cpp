@@ -30,7 +30,7 @@ class Splits : public testing::TestWithParam<Index> {
     world_.seen.clear();
     world_.run_until([&] { return world_.has_leader() && world_.leader().complaint(); }, 10);
     world_.run_for(5);
-    world_.ask("accept-loss", "");
+    world_.ask("accept-loss", "", {{"delete_saves", true}});
   }
   void restore() {
     go_back();

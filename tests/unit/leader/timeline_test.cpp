@@ -175,12 +175,24 @@ TEST_F(Timeline, GoingOnWithoutTheWorkersGivesUpNothingOfTheirs) {
   EXPECT_TRUE(disks() == before);
 }
 
+TEST_F(Timeline, AnOrderThatDoesNotSaySoDeletesNothing) {
+  world.replace_leader(1);
+  world.seen.clear();
+  world.store = backup;
+  world.run_for(30);
+  const auto before = disks();
+  EXPECT_THAT(world.ask("accept-loss", "").body.value("error", ""),
+              testing::HasSubstr("--delete-saves"));
+  world.run_for(30);
+  EXPECT_TRUE(disks() == before);
+}
+
 TEST_F(Timeline, SavesThatTheLostRecordsHadReplacedAreNotDamage) {
   world.replace_leader(1);
   world.seen.clear();
   world.store = backup;
   world.run_for(30);
-  EXPECT_EQ(world.ask("accept-loss", "").body["accepted"], true);
+  EXPECT_EQ(world.ask("accept-loss", "", {{"delete_saves", true}}).body["accepted"], true);
   world.run_for(60);
   for (const Json& worker : world.leader().workers()) EXPECT_EQ(worker["damaged"], 0);
   EXPECT_EQ(world.status(job)["protection"]["workers"], -1);
@@ -194,7 +206,7 @@ TEST_F(Timeline, AnInventoryThatWasIgnoredIsAskedForOnceTheLossIsAccepted) {
   world.run_for(30);
   Heartbeat repeat{.info = world.machine(0).info, .testimony = Testimony{world.machine(0).mark}};
   EXPECT_TRUE(world.leader().on_summary(world.now, first_summary(repeat)));
-  world.ask("accept-loss", "");
+  world.ask("accept-loss", "", {{"delete_saves", true}});
   EXPECT_FALSE(world.leader().on_summary(world.now, first_summary(repeat)));
   repeat.inventory.emplace();
   EXPECT_TRUE(world.leader().on_summary(world.now, first_summary(repeat)));
@@ -213,7 +225,7 @@ TEST_F(Timeline, OnlyTheAdministratorsWordGivesUpWhatIsNewer) {
   world.run_for(30);
   EXPECT_THAT(ids_of(disks()), testing::IsSupersetOf(newer));
 
-  EXPECT_EQ(world.ask("accept-loss", "").body["accepted"], true);
+  EXPECT_EQ(world.ask("accept-loss", "", {{"delete_saves", true}}).body["accepted"], true);
   world.replace_leader(1);
   world.machines.start(late);
   world.run_for(30);

@@ -195,10 +195,9 @@ HttpResponse Api::answer(const IncomingRequest& request) const {
     }
     if (const auto complaint = leadership->complaint();
         complaint && !request.path.starts_with(kAcceptLossPath)) {
-      leadership->confirm();                                   // a deposed leader is behind too
-      const std::string user = user_of(request, *leadership);  // the complaint names machines
+      leadership->confirm();          // a deposed leader is behind too
+      user_of(request, *leadership);  // the complaint names machines
       if (request.path == "/metrics") return follower_metrics(false);
-      if (user == kAdministrator) leadership->note_warning();
       return behind(*complaint);
     }
     HttpResponse response = answer_user(request, *leadership);

@@ -111,7 +111,6 @@ HttpResponse remove_node(const Call& call) {
 HttpResponse accept_loss(const Call& call) {
   if (!call.administrator) throw HttpError(403, "only the administrator may accept a loss");
   Json body = json_body(call.request);
-  body["was_warned"] = call.leadership.has_warned();
   if (call.request.path.ends_with("/keep-saves")) body["delete_saves"] = false;
   if (body.contains("delete_saves") && !body["delete_saves"].is_boolean())
     throw HttpError(400, "delete_saves must be true or false");
