@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "analysis/statistics/convergence.hpp"
 #include "base/json.hpp"
 #include "case/drives.hpp"
 #include "planning/planner.hpp"
@@ -37,6 +38,13 @@ Resolution resolution_of(const Case& settings) {
       .lz = re_tau * grid.lz};
 }
 
+std::optional<double> expected_turnovers(const Case& settings) {
+  const auto &from = settings.statistics.start_time, &to = settings.time.end_time;
+  const double speed = settings.flow.expected_friction_velocity;
+  if (!from || !to || settings.time.until_converged || speed == 0) return std::nullopt;
+  return std::max(*to - *from, 0.0) * speed;
+}
+
 std::vector<std::string> resolution_warnings(const Case& settings) {
   const Resolution plus = resolution_of(settings);
   const StartKind start = settings.initial.kind;
@@ -69,6 +77,12 @@ std::vector<std::string> resolution_warnings(const Case& settings) {
     warnings.push_back(fmt::format(
         "the box is {:.0f} by {:.0f} wall units, and turbulence dies out below about 350 by 100",
         plus.lx, plus.lz));
+  if (const auto span = expected_turnovers(settings); span && *span < kFewestTurnovers)
+    warnings.push_back(fmt::format(
+        "the average spans {:.1f} eddy turnovers, and error bars need {}; end after time {:.0f}",
+        *span, kFewestTurnovers,
+        std::ceil(*settings.statistics.start_time +
+                  kFewestTurnovers / settings.flow.expected_friction_velocity)));
   return warnings;
 }
 

@@ -1,4 +1,4 @@
-// A case's grid in wall units, at the friction velocity that the case expects.
+// A case's grid and span in wall units, at the friction velocity that the case expects.
 #pragma once
 
 #include "case/case.hpp"
@@ -17,6 +17,10 @@ struct Resolution {
 
 // All zero without viscosity.
 Resolution resolution_of(const Case& settings);
+
+// The span of the average, in h / u_tau. It is known only if friction drives the flow, and the case
+// gives both times and does not wait for convergence.
+std::optional<double> expected_turnovers(const Case& settings);
 
 MILLRACE_HAS_JSON(Resolution);
 

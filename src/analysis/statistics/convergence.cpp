@@ -21,11 +21,7 @@
 namespace millrace::inline analysis {
 namespace {
 
-// Batches are nearly independent once each lasts a few eddy turnovers.
-constexpr double kTurnoversInABatch = 3;
-constexpr Index kFewestBatches = 5;
 constexpr Index kMostBatches = 16;
-constexpr double kFewestTurnovers = kTurnoversInABatch * kFewestBatches;
 
 // Plumes forget about as quickly as eddies whose friction velocity is this part of their speed.
 constexpr double kTurnoversOfPlumes = 0.3;

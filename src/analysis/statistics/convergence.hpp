@@ -9,6 +9,11 @@
 
 namespace millrace::inline analysis {
 
+// Error bars come from batches, which are nearly independent once each lasts a few eddy turnovers.
+inline constexpr double kTurnoversInABatch = 3;
+inline constexpr Index kFewestBatches = 5;
+inline constexpr double kFewestTurnovers = kTurnoversInABatch * kFewestBatches;
+
 // The times that a reader asks for. Windows that reach into them are kept.
 struct TimeSpan {
   std::optional<double> from, to;

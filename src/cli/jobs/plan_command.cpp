@@ -92,6 +92,7 @@ Json plan_for(const Case& settings, const MachineFigures& machine) {
                {"scheme", layout.scheme},
                {"precision", settings.solver.precision},
                {"resolution", resolution_of(settings)},
+               {"turnovers", expected_turnovers(settings)},
                {"dt", share_left_by_bursts(settings) * expected_dt(settings)},
                {"steps", steps},
                {"snapshot_bytes", std::llround(output.snapshot_bytes)},
@@ -124,6 +125,9 @@ TextTable plan_table(const Json& plan) {
        fmt::format(
            "Re_tau {:.0f}: dx+ {:.1f}, dz+ {:.1f}, dy+ {:.2f} to {:.1f}, box {:.0f} x {:.0f}",
            wall.re_tau, wall.dx, wall.dz, wall.dy_wall, wall.dy_largest, wall.lx, wall.lz)},
+      {"it averages", plan.at("turnovers").is_null()
+                          ? "a span that the run decides"
+                          : fmt::format("{:.1f} eddy turnovers", number("turnovers"))},
       {"workers", fmt::format("{} (pauses below {})", text("workers"), text("min_workers"))},
       {"layout", fmt::format("{} x {} pencils in x and z, {}, {} ({})", pencils[0], pencils[1],
                              text("pressure"), text("scheme"), text("layout_id"))},
