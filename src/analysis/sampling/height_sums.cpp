@@ -81,8 +81,8 @@ void HeightSums::Hop::send() {
 void HeightSums::Hop::receive() {
   for (std::vector<Row>& of_statistic : rows)
     for (Row& place : of_statistic) place = {place.start, place.width};
-  receive_from_each(exchange_, received_);
-  for (const Message& message : received_)
+  received_.receive(exchange_);
+  for (const Message& message : received_.messages())
     for (std::span<const double> rest = message.doubles(); !rest.empty();) {
       const Heading heading = records_in<Heading>(rest).front();
       const Range part{whole(heading.first), whole(heading.first + heading.count)};
@@ -95,7 +95,7 @@ void HeightSums::Hop::receive() {
                                             : Range{std::min(place.touched.begin, part.begin),
                                                     std::max(place.touched.end, part.end)};
     }
-  received_.clear();
+  received_.release();
   require_same_sum(sum_of_places(), places_, kWaitingSample);
 }
 

@@ -4,32 +4,11 @@
 #include <span>
 #include <vector>
 
+#include "analysis/sampling/whole_round.hpp"
 #include "analysis/statistics/kinds.hpp"
 #include "base/bit_sum.hpp"
-#include "messages/all_to_all.hpp"
 
 namespace millrace::inline analysis {
-
-// As WrongBits takes it. Each part of a sample is checked after its last use.
-inline constexpr const char* kWaitingSample = "a sample for the statistics";
-
-// Sends `message_for(member)` to each member, beginning with the next so that none is swamped.
-template <class Make>
-void send_to_each(AllToAll& exchange, const Make& message_for) {
-  for (Index count = 1; count <= exchange.size(); ++count) {
-    const Index member = (exchange.place() + count) % exchange.size();
-    exchange.send(member, message_for(member));
-  }
-}
-
-// Waits for a whole round, so that its messages can be used in a fixed order.
-inline void receive_from_each(AllToAll& exchange, std::vector<Message>& from) {
-  from.resize(exchange.size());
-  for (Index count = 0; count < exchange.size(); ++count) {
-    AllToAll::Arrival arrival = exchange.receive();
-    from[arrival.from] = std::move(arrival.message);
-  }
-}
 
 // Parts are summed along x and then along z, in the order of the ranks. No rank receives much more
 // than it sends, and only the parts that were added travel.
@@ -77,7 +56,7 @@ class HeightSums {
     std::vector<std::vector<double>> outgoing_;
     BitSum<double> added_ = 0;  // the bits that `outgoing_` was given
     std::uint64_t places_ = 0;
-    std::vector<Message> received_;
+    WholeRound received_;
     std::vector<double> values_;
   };
 

@@ -2,7 +2,6 @@
 
 #include <numbers>
 
-#include "analysis/sampling/height_sums.hpp"
 #include "base/portable_math.hpp"
 #include "case/terms/term.hpp"
 
@@ -48,15 +47,15 @@ void LineShifter::shift(std::span<double> lines, double time) {
   for (Index member = 0; member < exchange_.size(); ++member)
     shifted_.push_back(
         team_.mesh.allocate_doubles(own * team_.layout.x_range(member).size() * values_));
-  receive_from_each(exchange_, received_);
+  received_.receive(exchange_);
   team_.threads.for_each(own, [&](Index line, int thread) { shift_line(line, work_[thread]); });
-  received_.clear();
+  received_.release();
   send_to_each(exchange_, [&](Index member) { return std::move(shifted_[member]); });
   shifted_.clear();
-  receive_from_each(exchange_, received_);
+  received_.receive(exchange_);
   for (Index member = 0; member < exchange_.size(); ++member)
     std::ranges::copy(received_[member].doubles(), part_of(member).begin());
-  received_.clear();
+  received_.release();
 }
 
 // A cell's values fill one bundle. A shift keeps a real line real, so its real and imaginary parts
@@ -64,7 +63,7 @@ void LineShifter::shift(std::span<double> lines, double time) {
 void LineShifter::shift_line(Index line, Buffer& work) {
   const Bundles cells{work.data()};
   double* const scratch = cells[fft_.size()];
-  const auto for_each_cell = [&](std::vector<Message>& messages, const auto& visit) {
+  const auto for_each_cell = [&](const auto& messages, const auto& visit) {
     for (Index member = 0; member < exchange_.size(); ++member) {
       const Range columns = team_.layout.x_range(member);
       double* values = messages[member].doubles().data() + line * columns.size() * values_;

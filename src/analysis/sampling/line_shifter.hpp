@@ -3,9 +3,9 @@
 
 #include <vector>
 
+#include "analysis/sampling/whole_round.hpp"
 #include "case/case.hpp"
 #include "kernels/fft/fft.hpp"
-#include "messages/all_to_all.hpp"
 
 namespace millrace::inline analysis {
 
@@ -33,7 +33,8 @@ class LineShifter {
   AllToAll exchange_;
 
   // These are valid only within `shift`.
-  std::vector<Message> received_, shifted_;
+  WholeRound received_;
+  std::vector<Message> shifted_;
   std::vector<InPlane> turns_;  // the complex factor of each mode, by its place
   std::vector<Buffer> work_;    // for each thread
 };

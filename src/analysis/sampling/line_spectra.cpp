@@ -107,12 +107,6 @@ void LineSpectra::read(const Flow& flow) {
   });
 }
 
-std::uint64_t LineSpectra::sum_of_messages() const {
-  std::uint64_t sum = 0;
-  for (const Message& message : messages_) sum = checksum(message.bytes(), sum);
-  return sum;
-}
-
 void LineSpectra::verify_lines() const {
   std::uint64_t sum = lines_in_plane_;
   auto own = own_.begin();
@@ -140,15 +134,18 @@ void LineSpectra::transform_batch(Index task, std::span<const PlaneMeans> shifts
   const LineBatch& batch = batches_[own_[task]];
   const Index first = starts_[own_[task]] * signals_, modes = modes_of(length_);
   const Index count = batch.count * signals_;
+  BitSum<double> decoded = 0;
   for (Index member = 0; member < members(); ++member) {
-    const Range piece = cells_of(member);
-    for (Index line = 0; line < count; ++line)
-      coding_.decode(&messages_[member].bytes()[(first + line) * coding_.bytes(piece.size())],
-                     std::span(work.lines).subspan(line * length_ + piece.begin, piece.size()));
+    const Range cells = cells_of(member);
+    for (Index line = 0; line < count; ++line) {
+      const auto piece = std::span(work.lines).subspan(line * length_ + cells.begin, cells.size());
+      coding_.decode(&received_[member].bytes()[(first + line) * coding_.bytes(cells.size())],
+                     piece);
+      decoded += bit_sum(piece);
+    }
   }
   std::complex<double>* found = kept != nullptr ? kept + first * modes : work.modes.data();
-  fft_.forward(std::span(work.lines).first(count * length_), std::span(found, count * modes),
-               work.scratch);
+  work.transform(fft_, count * length_, decoded, std::span(found, count * modes));
 
   for (const SignalProduct& product : recipe_.products) {
     double* energies = &energies_[(task * recipe_.spectra() + product.spectrum) * modes];
@@ -170,16 +167,15 @@ void LineSpectra::transform(std::span<const PlaneMeans> shifts, HeightSums& sums
                             std::vector<std::complex<double>>* kept) {
   const Index modes = modes_of(length_), width = recipe_.spectra() * modes;
   const Index tasks = std::ssize(own_);
-  receive_from_each(exchange_, messages_);
-  const std::uint64_t received = sum_of_messages();
+  received_.receive(exchange_);
   energies_.assign(tasks * width, 0);
   if (kept != nullptr) kept->resize(line_counts_[own_place()] * signals_ * modes);
   team_.threads.for_each(tasks, [&](Index task, int thread) {
     transform_batch(task, shifts, workspaces_[thread], kept != nullptr ? kept->data() : nullptr);
   });
-  require_same_sum(sum_of_messages(), received, kWaitingSample);
+  for (const FftWorkspace& work : workspaces_) work.verify();
+  received_.release();
   verify_lines();
-  messages_.clear();
 
   const double scale = 1 / static_cast<double>(length_ * length_ * lines_in_plane_);
   for (Index task = 0; task < tasks; ++task) {

@@ -46,9 +46,21 @@ struct LineBatch {
 
 // For one thread.
 struct FftWorkspace {
+  // Of the first `values` of `lines`, which were `written` with that sum. The later lines wait
+  // while the earlier ones are transformed, so they are summed again afterwards.
+  void transform(const RealFft& fft, Index values, BitSum<double> written,
+                 std::span<std::complex<double>> spectra) {
+    const std::span<const double> used = std::span(lines).first(values);
+    fft.forward(used, spectra, scratch);
+    change += bit_sum(used) - written;
+  }
+  // Once the threads are done, since their tasks must not throw.
+  void verify() const { require_same_sum(change, 0, kWaitingSample); }
+
   std::vector<double> lines;
   std::vector<std::complex<double>> modes;
   Buffer scratch;
+  BitSum<double> change = 0;
 };
 
 class LineSpectra {
@@ -78,7 +90,6 @@ class LineSpectra {
 
  private:
   Range cells_of(Index member) const;
-  std::uint64_t sum_of_messages() const;
   void verify_lines() const;
   void transform_batch(Index task, std::span<const PlaneMeans> shifts, FftWorkspace& work,
                        std::complex<double>* kept);
@@ -95,12 +106,13 @@ class LineSpectra {
 
   Index lines_in_plane_ = 1;
   std::vector<LineBatch> batches_;
-  std::vector<Index> starts_;       // of each batch, among its member's lines
-  std::vector<Index> line_counts_;  // of each member
-  std::vector<Index> own_;          // this member's batches
-  std::uint64_t chosen_ = 0;        // a sum of the lines, as they were chosen
-  std::vector<Message> messages_;
+  std::vector<Index> starts_;           // of each batch, among its member's lines
+  std::vector<Index> line_counts_;      // of each member
+  std::vector<Index> own_;              // this member's batches
+  std::uint64_t chosen_ = 0;            // a sum of the lines, as they were chosen
+  std::vector<Message> messages_;       // that are yet to be sent
   std::vector<std::uint64_t> written_;  // for each, the sum of its pieces' checksums
+  WholeRound received_;
   std::vector<FftWorkspace> workspaces_;
   std::vector<double> energies_;  // of each own batch
 };

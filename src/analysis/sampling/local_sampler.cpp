@@ -197,7 +197,7 @@ void LocalSampler::send_along_x(const View& cells) {
 }
 
 void LocalSampler::receive_along_x(const Box& places, const View& lines) {
-  receive_from_each(along_x_, received_);
+  received_.receive(along_x_);
   team_.threads.for_each(places.y.size(), [&](Index n, int) {
     for (Index member = 0; member < along_x_.size(); ++member) {
       const std::span<const double> message = received_[member].doubles();
@@ -209,7 +209,7 @@ void LocalSampler::receive_along_x(const Box& places, const View& lines) {
         add_scaled(&lines(places.y.begin + n, k, columns.begin * values_), 1, from, in_row);
     }
   });
-  received_.clear();
+  received_.release();
 }
 
 // Leaves the whole sums in the lines at this rank's kept heights.
@@ -223,12 +223,12 @@ void LocalSampler::sum_along_z(const View& lines) {
   send_to_each(along_z_, [&](Index member) {
     return team_.mesh.copy_of(part_of(team_.layout.rank(team_.x_place(), member)));
   });
-  receive_from_each(along_z_, received_);
+  received_.receive(along_z_);
   const std::span<double> own = part_of(team_.rank());
   std::ranges::fill(own, 0);
-  for (const Message& message : received_)
+  for (const Message& message : received_.messages())
     add_scaled(own.data(), 1, message.doubles().data(), std::ssize(own));
-  received_.clear();
+  received_.release();
 }
 
 // A flip from before stays a difference between `bits_` and the values' sum, whatever is added.

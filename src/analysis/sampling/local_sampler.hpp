@@ -72,7 +72,7 @@ class LocalSampler {
 
   AllToAll along_x_, along_z_;
   std::optional<LineShifter> shifter_;
-  std::vector<Message> received_;
+  WholeRound received_;
   std::vector<double> signals_, cells_, lines_;  // valid only within `add`
   Buffer sums_;
   std::vector<BitSum<double>> bits_;  // what each kept height's sums should add up to

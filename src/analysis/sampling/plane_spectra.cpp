@@ -73,40 +73,45 @@ void PlaneSpectra::send_as() {
 
 template <class Real>
 void PlaneSpectra::relay_as() {
-  receive_from_each(along_x_, received_);
+  received_.receive(along_x_);
   const Index rows = std::ssize(planes_) * team_.layout.z_range(team_.z_place()).size() * signals_;
   send_to_each(along_z_, [&](Index member) {
     const Range wanted = modes_at(team_.x_place(), member);
     Message message = team_.mesh.allocate(Index{sizeof(Real)} * kParts * rows * wanted.size());
     Real* into = values_in<Real>(message).data();
-    for (const Message& lines : received_)
+    for (const Message& lines : received_.messages())
       into = copy_modes(values_in<Real>(lines), modes_at(team_.x_place()), wanted, into);
     return message;
   });
-  received_.clear();
+  received_.release();
 }
 
 template <class Real>
-void PlaneSpectra::gather_lines(Index plane, Index kx, FftWorkspace& work) const {
+BitSum<double> PlaneSpectra::gather_lines(Index plane, Index kx, FftWorkspace& work) const {
   const Index nz = grid_.nz;
+  BitSum<double> written = 0;
   for (Index member = 0; member < along_z_.size(); ++member) {
     const Range z = team_.layout.z_range(member);
     const Real* from = values_in<Real>(received_[member]).data() + kParts * (kx - own_modes_.begin);
     for (Index k = z.begin; k < z.end; ++k)
       for (Index signal = 0; signal < signals_; ++signal) {
         const Index row = (plane * z.size() + k - z.begin) * signals_ + signal;
-        for (Index part = 0; part < kParts; ++part)
-          work.lines[(kParts * signal + part) * nz + k] =
-              from[kParts * row * own_modes_.size() + part];
+        for (Index part = 0; part < kParts; ++part) {
+          const double value = from[kParts * row * own_modes_.size() + part];
+          work.lines[(kParts * signal + part) * nz + k] = value;
+          written += bits_of(value);
+        }
       }
   }
+  return written;
 }
 
 // With kz and -kz together, the energy is that of the real part's spectrum and the imaginary's.
 void PlaneSpectra::add_mode(Index plane, Index kx, FftWorkspace& work, double* energies) const {
   const Index nz = grid_.nz, modes = modes_of(nz);
-  in_float_ ? gather_lines<float>(plane, kx, work) : gather_lines<double>(plane, kx, work);
-  fft_.forward(work.lines, work.modes, work.scratch);
+  const BitSum<double> written =
+      in_float_ ? gather_lines<float>(plane, kx, work) : gather_lines<double>(plane, kx, work);
+  work.transform(fft_, std::ssize(work.lines), written, work.modes);
 
   const auto cells = static_cast<double>(grid_.nx * nz);
   for (const SignalProduct& product : recipe_.products) {
@@ -125,7 +130,7 @@ void PlaneSpectra::add_mode(Index plane, Index kx, FftWorkspace& work, double* e
 }
 
 void PlaneSpectra::transform(HeightSums& sums) {
-  receive_from_each(along_z_, received_);
+  received_.receive(along_z_);
   const Index bands = own_bands_.size(), width = recipe_.spectra() * std::ssize(z_bands_);
   energies_.assign(std::ssize(planes_) * bands * width, 0);
   team_.threads.for_each(std::ssize(planes_) * bands, [&](Index task, int thread) {
@@ -133,7 +138,8 @@ void PlaneSpectra::transform(HeightSums& sums) {
     for (Index kx = modes.begin; kx < modes.end; ++kx)
       add_mode(task / bands, kx, workspaces_[thread], &energies_[task * width]);
   });
-  received_.clear();
+  for (const FftWorkspace& work : workspaces_) work.verify();
+  received_.release();
   for (Index plane = 0; plane < std::ssize(planes_) && bands > 0; ++plane)
     sums.add(Statistic::plane_spectra, planes_[plane], own_bands_.begin * width,
              std::span(energies_).subspan(plane * bands * width, bands * width));

@@ -29,7 +29,7 @@ class PlaneSpectra {
   template <class Real>
   void relay_as();
   template <class Real>
-  void gather_lines(Index plane, Index kx, FftWorkspace& work) const;
+  BitSum<double> gather_lines(Index plane, Index kx, FftWorkspace& work) const;
   void add_mode(Index plane, Index kx, FftWorkspace& work, double* energies) const;
 
   const SpectraRecipe& recipe_;
@@ -43,7 +43,7 @@ class PlaneSpectra {
   std::vector<Range> x_bands_, z_bands_;
   Range own_modes_, own_bands_;
   std::vector<std::complex<double>> modes_;
-  std::vector<Message> received_;
+  WholeRound received_;
   std::vector<FftWorkspace> workspaces_;
   std::vector<double> energies_;
 };

@@ -63,5 +63,47 @@ TEST(LineSpectra, AFlipInALineWhileLaterOnesAreCopiedIsFound) {
   EXPECT_THROW(send_lines(true), WrongBits);
 }
 
+TEST(LineSpectra, AFlipInALineThatWaitsForItsTransformIsFound) {
+  const RealFft fft(8);
+  FftWorkspace work{std::vector(80, 1.0), std::vector<std::complex<double>>(50)};
+  const BitSum<double> written = bit_sum(work.lines);
+  work.transform(fft, 80, written, work.modes);
+  EXPECT_NO_THROW(work.verify());
+  work.lines.back() = 0.5;
+  work.transform(fft, 80, written, work.modes);
+  EXPECT_THROW(work.verify(), WrongBits);
+}
+
+// Its first message is struck while the second is awaited.
+struct SlowMember {
+  static Index size() { return 2; }
+  Arrival receive() {
+    Arrival arrival{first.empty() ? 1 : 0, mesh.copy_of(std::vector(4, 1.0))};
+    if (first.empty())
+      first = arrival.message.bytes();
+    else if (is_struck)
+      first[3] ^= 1;
+    return arrival;
+  }
+
+  Mesh& mesh;
+  bool is_struck;
+  std::span<std::uint8_t> first;
+};
+
+TEST(WholeRound, AFlipInAMessageThatWaitsForASlowMemberIsFound) {
+  const auto use_round = [](bool is_struck) {
+    run_in_process(Layout::even(small_channel("").grid, 1, 1, PressureMethod::surface, Scheme::rk3),
+                   1, [&](Team& team) {
+                     SlowMember exchange{team.mesh, is_struck};
+                     WholeRound round;
+                     round.receive(exchange);
+                     round.release();
+                   });
+  };
+  EXPECT_NO_THROW(use_round(false));
+  EXPECT_THROW(use_round(true), WrongBits);
+}
+
 }  // namespace
 }  // namespace millrace
