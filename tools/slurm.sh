@@ -131,6 +131,8 @@ fi
 case=$1 pack_every=${3:-2h} extension=("${@:4}")
 [[ $pack_every =~ ^[0-9]*\.?[0-9]+[smhd]?$ ]] || refuse "write the interval as in 30m or 2h, not $pack_every"
 [[ ! $2 =~ ^[A-Za-z][A-Za-z0-9+.-]*:/ ]] || refuse "$2 is a URL; name a folder that the nodes share"
+# A user's profile may set these, and they would hide jobs from every question below.
+unset "${!SQUEUE_@}" "${!SCONTROL_@}" SLURM_CLUSTERS
 mkdir -p -- "$2"
 out=$(realpath -- "$2")
 self=$(realpath -- "$0")
@@ -139,6 +141,7 @@ parts=$((SLURM_JOB_NUM_NODES < 1000 ? SLURM_JOB_NUM_NODES : 1000))
 data=${TMPDIR:-/tmp}/millrace-$SLURM_JOB_ID  # must be on each node's own disk
 # The job number of an array's last task also names the whole array.
 task=${SLURM_ARRAY_JOB_ID:-$SLURM_JOB_ID}${SLURM_ARRAY_TASK_ID:+_$SLURM_ARRAY_TASK_ID}
+site=${SLURM_CLUSTER_NAME:-unnamed} own_mark=$out/.used-by-$task
 export MILLRACE_CLUSTER=$out/cluster-$task.${SLURM_RESTART_COUNT:-0}
 rounds=$MILLRACE_CLUSTER/rounds
 # It exists while the nodes may have a later save than the pack has, and says where that is.
@@ -223,30 +226,64 @@ has_lost_its_script() {
   [ -n "$nodes" ] && hosts=$(scontrol show hostnames "$nodes") && ! grep -qxF -- "$first" <<< "$hosts"
 }
 
-# Prints nothing for a job that has no processes left and will not run again.
-living_state_of() {
-  local jobs ended='BOOT_FAIL|CANCELLED|COMPLETED|DEADLINE|FAILED|NODE_FAIL|OUT_OF_MEMORY|PREEMPTED|TIMEOUT'
-  jobs=$(squeue --noheader --all --array --states=all --format='%i %T') &&
-    sed -En "/ ($ended)\$/d; s/^$1 //p" <<< "$jobs"
+# Slurm says this both of a job that ended long ago, and of another user's that it keeps private.
+has_forgotten() {
+  local said settings
+  ! said=$(LC_ALL=C scontrol --all show job "$1" 2>&1) && [[ $said == *"Invalid job id"* ]] || return 1
+  [ "$2" != "$UID" ] || return 0
+  settings=$(scontrol show config) && settings=$(grep '^PrivateData ' <<< "$settings") &&
+    [[ ${settings,,} != *job* ]]
+}
+
+# Sets the `folder`, `user`, `its_site` and `last_word` of a job's mark. Some have only the first.
+read_mark() {
+  local lines=()
+  mapfile -t lines 2> /dev/null < "$1" || true
+  folder=${lines[0]:-} user=${lines[1]:-$(stat -c %u -- "$1" || true)} its_site=${lines[2]:-$site}
+  last_word=${lines[3]:-HIDDEN}
+}
+
+# Of the job whose mark has been read. It prints ENDED only if Slurm or the job itself says that it
+# has no processes left and will not run again, and HIDDEN if neither can say.
+state_of() {
+  local jobs state='' ended='BOOT_FAIL|CANCELLED|COMPLETED|DEADLINE|FAILED|NODE_FAIL|OUT_OF_MEMORY|PREEMPTED|TIMEOUT'
+  if [ "$its_site" = "$site" ]; then
+    jobs=$(squeue --noheader --all --array --states=all --format='%i %T') || return
+    state=$(sed -En "s/ ($ended)\$/ ENDED/; s/^$1 //p" <<< "$jobs")
+    [ -n "$state" ] || ! has_forgotten "$1" "$user" || state=ENDED
+  fi
+  echo "${state:-$last_word}"
+}
+
+refuse_hidden_job() {
+  refuse "cannot tell whether user $user's job $1 on the Slurm cluster $its_site still uses $out." \
+    "Once it has ended, remove $out/.used-by-$1"
 }
 
 # Two jobs in one folder would replace each other's packs. Each marks it before it looks for the
 # other's mark, so at most one goes on. Shared file systems often have no locks.
 claim_folder() {
-  local mark other state patience=$((SECONDS + 600))
-  echo "$out" > "$out/.used-by-$task"
+  local mark other state folder user its_site last_word patience=$((SECONDS + 600))
+  if exists "$own_mark"; then  # another Slurm cluster's job may have the same number
+    read_mark "$own_mark"
+    [ "$its_site" = "$site" ] || [ "$last_word" = ENDED ] || is_another_folder "$folder" ||
+      refuse_hidden_job "$task"
+  fi
+  printf '%s\n' "$out" "$UID" "$site" > "$own_mark"
   for mark in "$out"/.used-by-*; do
     other=${mark##*/.used-by-}
     [ "$other" != "$task" ] || continue
-    state=
-    is_another_folder "$(cat "$mark" 2> /dev/null)" || state=$(living_state_of "$other")
+    read_mark "$mark"
+    state=ENDED
+    is_another_folder "$folder" || state=$(state_of "$other")
     while [ "$state" = COMPLETING ] && ((SECONDS < patience)); do  # it is writing its last pack
       sleep 2
-      state=$(living_state_of "$other")
+      state=$(state_of "$other")
     done
-    if [ -n "$state" ]; then
-      if ! has_lost_its_script "$other"; then
-        rm "$out/.used-by-$task"
+    if [ "$state" != ENDED ]; then
+      if [ "$state" = HIDDEN ] || ! has_lost_its_script "$other"; then
+        rm "$own_mark"
+        [ "$state" != HIDDEN ] || refuse_hidden_job "$other"
         refuse "Slurm's job $other is using $out; give each job, and each task of an array, its own folder"
       fi
       say "Slurm's job $other has lost its first node and does nothing; end it with scancel"
@@ -647,6 +684,7 @@ run_allocation() {
   fi
   stop_cluster
   ((status <= 3)) || requeue
+  echo ENDED >> "$own_mark" || true
   exit "$status"
 }
 

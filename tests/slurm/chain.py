@@ -18,7 +18,7 @@ TESTS = Path(__file__).resolve().parents[1]
 sys.path += [str(TESTS / "faults"), str(TESTS / "system")]
 from cluster import BINARY, ROOT, Cluster, read_summary, wait_until, write_case  # noqa: E402
 from network import Network, isolate_this_program, run  # noqa: E402
-from test_slurm import batch_script  # noqa: E402
+from slurm_stand_ins import batch_script  # noqa: E402
 
 CORES = {"n2": 3, "n3": 1, "n4": 2, "n5": 1}
 SETTINGS = """

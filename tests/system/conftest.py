@@ -11,6 +11,7 @@ from builds import with_sick_disks, write_other_build
 from cluster import BINARY, ROOT, Cluster, millrace, write_case
 from foreign_fields import HEATED, final_field, read
 from node_ends import NODE_ENDS
+from slurm_stand_ins import allocation  # noqa: F401
 from test_starts import ONE_STEP
 
 
