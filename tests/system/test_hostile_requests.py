@@ -1,8 +1,11 @@
 """What one user sends harms neither the cluster nor the other users."""
 
+import re
 import resource
 import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -44,6 +47,21 @@ def test_a_body_of_countless_items_is_refused_unread(start_cluster):
     count = 4 << 20
     body = b"\x9a" + count.to_bytes(4, "big") + b"\xa0" * count
     assert api.receive(api.send("PUT", "/v1/unpack/begin", body))[0] == 413
+
+
+@pytest.mark.parametrize("value, complaint", [
+    ("[" * 500_000 + "]" * 500_000, "levels deep"), ("[" + "{}," * 10**6 + "0]", "values")],
+    ids=["deep", "wide"])
+@pytest.mark.measures_resources
+def test_bodies_that_are_refused_take_little_memory(start_cluster, value, complaint):
+    cluster = start_cluster(1)
+    api, body = Api.leader(cluster), f'{{"a":{value}}}'.encode()
+    with ThreadPoolExecutor(40) as pool:
+        answers = list(pool.map(
+            lambda _: api.receive(api.send("POST", "/v1/jobs", body)), range(40)))
+    assert all(code == 400 and complaint in answer["error"] for code, answer in answers)
+    status = Path(f"/proc/{cluster.nodes(leader=True)[0]['pid']}/status").read_text()
+    assert int(re.search(r"VmHWM:\s*(\d+)", status)[1]) < 300_000
 
 
 def test_a_case_file_of_the_largest_size_is_taken(start_cluster, case):

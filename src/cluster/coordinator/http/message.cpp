@@ -8,12 +8,44 @@ namespace {
 // Copying a JSON value recurses once for each level.
 constexpr int kDeepestNesting = 32;
 
-bool is_deeper_than(const Json& value, int levels) {
-  if (!value.is_structured()) return false;
-  return levels == 0 || std::any_of(value.begin(), value.end(), [&](const Json& member) {
-           return is_deeper_than(member, levels - 1);
-         });
-}
+// As many as 1 MiB can hold. Each takes up to 100 bytes of a tree.
+constexpr Index kMostValues = Index{1} << 19;
+
+// Refuses a text that is past the limits before any tree is built of it.
+class Limits : public Json::json_sax_t {
+ public:
+  bool null() override { return count(); }
+  bool boolean(bool /*value*/) override { return count(); }
+  bool number_integer(number_integer_t /*value*/) override { return count(); }
+  bool number_unsigned(number_unsigned_t /*value*/) override { return count(); }
+  bool number_float(number_float_t /*value*/, const string_t& /*text*/) override { return count(); }
+  bool string(string_t& /*value*/) override { return count(); }
+  bool binary(binary_t& /*value*/) override { return count(); }
+  bool key(string_t& /*name*/) override { return count(); }
+  bool start_object(std::size_t /*size*/) override { return descend(); }
+  bool start_array(std::size_t /*size*/) override { return descend(); }
+  bool end_object() override { return depth_-- > 0; }
+  bool end_array() override { return depth_-- > 0; }
+  bool parse_error(std::size_t /*position*/, const std::string& /*token*/,
+                   const Json::exception& /*error*/) override {
+    return false;
+  }
+
+ private:
+  bool count() {
+    if (++values_ > kMostValues)
+      fail<BadInput>("the request's body has more than {} values", kMostValues);
+    return true;
+  }
+  bool descend() {
+    if (++depth_ > kDeepestNesting)
+      fail<BadInput>("the request's body is nested more than {} levels deep", kDeepestNesting);
+    return count();
+  }
+
+  Index values_ = 0;
+  int depth_ = 0;
+};
 
 }  // namespace
 
@@ -52,10 +84,9 @@ HttpResponse error_response() {
 
 Json json_body(const IncomingRequest& request) {
   if (request.body.empty()) return Json::object();
-  Json body = Json::parse(request.body, nullptr, false);
+  Limits limits;
+  Json body = Json::sax_parse(request.body, &limits) ? Json::parse(request.body) : Json();
   if (!body.is_object()) fail<BadInput>("the request's body must be a JSON object, in UTF-8");
-  if (is_deeper_than(body, kDeepestNesting))
-    fail<BadInput>("the request's body is nested more than {} levels deep", kDeepestNesting);
   return body;
 }
 
