@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from api import Api
 from cluster import Cluster, background, millrace, wait_until
 from relay import Hangup, relayed
 
@@ -65,6 +66,19 @@ def test_renewed_certificates_keep_the_jobs_and_the_tokens(start_cluster, case, 
     assert "ca.pem" in ada.command("queue", status=1).stderr
     shutil.copy(cluster.folder / "ca.pem", ada.folder)
     assert ada.watch(job) == rows == finished_job(ada, case())[1]
+
+
+def test_a_leaked_administrators_token_is_replaced(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=2, coordinators=3)
+    cluster.command("user", "add", "ada", "--out", tmp_path / "ada")
+    ada, leaked = Cluster(tmp_path / "ada"), (cluster.folder / "token").read_text().strip()
+    job, rows = finished_job(ada, case())
+    millrace("cluster", "renew", "--dir", ada.folder, "--token", status=2)
+    cluster.down()
+    millrace("cluster", "renew", "--dir", cluster.folder, "--token")
+    assert "ada" in cluster.up().command("user", "list").stdout
+    assert Api.leader(cluster, leaked).get("/v1/user")[0] == 401
+    assert ada.watch(job) == rows
 
 
 @pytest.mark.parametrize("coordinators", [3, 1])

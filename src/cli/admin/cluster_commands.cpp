@@ -30,6 +30,7 @@ struct ClusterOptions {
   std::string name;
   std::string host;
   std::string rack;
+  bool renews_token = false;
   bool keeps_saves = false;
   bool deletes_saves = false;
 };
@@ -131,10 +132,23 @@ void init(const ClusterOptions& options) {
   fmt::print("  on each worker: millrace worker --cluster DIR --data DATA\n");
 }
 
-void renew(const ClusterOptions& options, const ClusterSettings& settings) {
-  if (LocalCluster(options.folder).is_running())
+void require_stopped(const Path& folder) {
+  if (LocalCluster(folder).is_running())
     fail<BadInput>("the cluster is running; stop it first with `millrace cluster down --dir {}`",
-                   options.folder.string());
+                   folder.string());
+}
+
+void renew_token(const Path& folder) {
+  require_stopped(folder);
+  coordinator::renew_administrators_token({folder});
+  fmt::print(
+      "{} has a new token. Copy administrator.sha256 to every coordinator, and restart each.\n"
+      "Until then they take only the old one. Afterwards check `millrace user list`.\n",
+      folder.string());
+}
+
+void renew(const ClusterOptions& options, const ClusterSettings& settings) {
+  require_stopped(options.folder);
   coordinator::renew_cluster({options.folder}, settings);
   fmt::print(
       "{} has new certificates. Stop the coordinators, copy it to each, and start them.\n"
@@ -199,8 +213,11 @@ std::vector<Command> cluster_commands() {
        [options] { init(*options); }},
       {"cluster renew",
        "Replace a cluster's certificates, keeping its data and its tokens",
-       {folder},
-       [options] { renew(*options, ClusterFolder{options->folder}.settings()); }},
+       {folder, {"--token", &options->renews_token, "Replace the administrator's token instead"}},
+       [options] {
+         if (options->renews_token) return renew_token(options->folder);
+         renew(*options, ClusterFolder{options->folder}.settings());
+       }},
       {"cluster replace",
        "Give a coordinator another machine, and the cluster new certificates",
        {{"NAME", &options->name, "The coordinator, as cluster init named it", kRequired},

@@ -150,6 +150,26 @@ void require_consistent(const ClusterSettings& settings) {
 // Absent until the first authority is replaced.
 Path identity_file(const ClusterFolder& folder) { return folder.path / "cluster.id"; }
 
+void write_administrators_token(const ClusterFolder& folder) {
+  const std::string token = new_secret();
+  write_file_durably(folder.token_file(), bytes_of(token + "\n"), kOwnerOnly);
+  write_file_durably(folder.administrator_file(), bytes_of(digest_of(token) + "\n"), kOwnerOnly);
+}
+
+// In a coordinator's copy of the folder. The coordinator may run as another user, who must still be
+// able to read the files.
+void rewrite(const ClusterFolder& folder, std::initializer_list<Path> files, const auto& write) {
+  struct stat kept {};
+  if (::stat(folder.administrator_file().c_str(), &kept) != 0)
+    fail<BadInput>("{} has no {}; give a coordinator's copy of the cluster folder",
+                   folder.path.string(), folder.administrator_file().filename().string());
+  write();
+  if (::geteuid() != 0) return;
+  for (const Path& file : files)
+    if (::lchown(file.c_str(), kept.st_uid, kept.st_gid) != 0)
+      fail_errno("cannot give {} back to its owner", file.string());
+}
+
 }  // namespace
 
 void init_cluster(const ClusterFolder& folder, const ClusterSettings& settings) {
@@ -158,29 +178,27 @@ void init_cluster(const ClusterFolder& folder, const ClusterSettings& settings) 
     fail<BadInput>("{} already holds a cluster; choose another folder", folder.path.string());
   create_folders(folder.path);
   write_certificates(folder, settings);
-  const std::string token = new_secret();
-  write_file_durably(folder.token_file(), bytes_of(token + "\n"), kOwnerOnly);
-  write_file_durably(folder.administrator_file(), bytes_of(digest_of(token) + "\n"), kOwnerOnly);
+  write_administrators_token(folder);
   write_file_durably(folder.key_file(), bytes_of(new_secret() + "\n"), kOwnerOnly);
   folder.write_settings(settings);
 }
 
 void renew_cluster(const ClusterFolder& folder, const ClusterSettings& settings) {
   require_consistent(settings);
-  if (!std::filesystem::exists(folder.administrator_file()))
-    fail<BadInput>("{} has no {}; give a coordinator's copy of the cluster folder",
-                   folder.path.string(), folder.administrator_file().filename().string());
-  write_file_durably(identity_file(folder), bytes_of(cluster_identity(folder) + "\n"), kOwnerOnly);
-  write_certificates(folder, settings);
-  folder.write_settings(settings);
-  // The coordinator may run as another user, who must still be able to read them.
-  struct stat kept {};
-  if (::geteuid() != 0 || ::stat(folder.administrator_file().c_str(), &kept) != 0) return;
-  for (const Path& file :
-       {identity_file(folder), folder.authority_file(), folder.certificate_file(),
-        folder.private_key_file(), folder.settings_file()})
-    if (::lchown(file.c_str(), kept.st_uid, kept.st_gid) != 0)
-      fail_errno("cannot give {} back to its owner", file.string());
+  rewrite(folder,
+          {identity_file(folder), folder.authority_file(), folder.certificate_file(),
+           folder.private_key_file(), folder.settings_file()},
+          [&] {
+            write_file_durably(identity_file(folder), bytes_of(cluster_identity(folder) + "\n"),
+                               kOwnerOnly);
+            write_certificates(folder, settings);
+            folder.write_settings(settings);
+          });
+}
+
+void renew_administrators_token(const ClusterFolder& folder) {
+  rewrite(folder, {folder.token_file(), folder.administrator_file()},
+          [&] { write_administrators_token(folder); });
 }
 
 ClusterFolder with_certificates_in(const Path& into, const ClusterFolder& folder) {

@@ -15,6 +15,8 @@ void init_cluster(const ClusterFolder& folder, const ClusterSettings& settings);
 // Replaces the authority, the coordinators' certificate, which names their hosts, and the settings.
 // The tokens, the node key and the cluster's identity stay.
 void renew_cluster(const ClusterFolder& folder, const ClusterSettings& settings);
+// Likewise replaces `token` and its digest, and nothing else.
+void renew_administrators_token(const ClusterFolder& folder);
 
 // The cluster folder, with its certificates read from a copy that this makes in `into`. A running
 // coordinator and its etcd read them again and again, and must not see them being renewed.
