@@ -1,5 +1,6 @@
 """The span that is averaged, the verdict on it, and reports that compare runs."""
 
+import json
 import shutil
 import subprocess
 
@@ -7,7 +8,7 @@ import h5py
 import numpy as np
 import pytest
 
-from cluster import BINARY, figures_in, millrace, read_rows, read_summary, write_case
+from cluster import BINARY, ROOT, figures_in, millrace, read_rows, read_summary, write_case
 
 GRID = {"size": [4.0, 2.0, 1.6], "cells": [20, 32, 28], "stretch": 1.8}
 PEAK_OF_CHILD = ("import resource, subprocess, sys; subprocess.run(sys.argv[1:]); "
@@ -234,3 +235,16 @@ def test_a_comparison_draws_itself_and_keeps_names_as_text(converged, tmp_path):
     drawn = page.partition("<script>")[0]
     assert drawn.count("<circle") == 3 and "<polygon" in drawn and "Converged." in drawn
     assert "&lt;img" in drawn and "<img" not in drawn and "NaN" not in drawn
+
+
+def test_plan_says_whether_an_average_will_have_error_bars():
+    def plan(name, *options):
+        found = json.loads(millrace("plan", ROOT / "cases" / name, "--json", *options).stdout)
+        return found["turnovers"], [each for each in found["warnings"] if "turnovers" in each]
+
+    for name in "demo.toml", "retau5200.toml", "retau10000.toml":
+        span, warnings = plan(name)
+        assert span > 16 and not warnings
+    span, [warning] = plan("retau5200.toml", "--set", "time.end_time=400.0")
+    assert span == pytest.approx(8.3, abs=0.05)
+    assert not plan("retau5200.toml", "--set", f"time.end_time={warning.split()[-1]}.0")[1]
