@@ -24,15 +24,17 @@ from test_stored_data import assert_holds
 OTHER_BUILD = 2e-6
 
 
-@pytest.fixture(params=sorted(INTERRUPTED.iterdir()), ids=lambda path: path.name)
+def stored_as(name):
+    """Runs a test on each release's archive of that name. Only 0.3.0 had replays."""
+    return pytest.mark.parametrize("scene", sorted(INTERRUPTED.glob(f"*/{name}.tar.xz")),
+                                   ids=lambda path: path.parent.name, indirect=True)
+
+
+@pytest.fixture
 def scene(request, tmp_path):
-    """scene("replay") unpacks that archive into tmp_path, and gives its stopped cluster."""
-
-    def unpack(name):
-        as_if_in_place(opened(request.param / f"{name}.tar.xz", tmp_path))
-        return Cluster(tmp_path / "run" / "cluster")
-
-    return unpack
+    """The stopped cluster of an archive, which is unpacked into tmp_path."""
+    as_if_in_place(opened(request.param, tmp_path))
+    return Cluster(tmp_path / "run" / "cluster")
 
 
 @pytest.fixture(params=["own_round_off", "other_round_off"])
@@ -121,8 +123,9 @@ def lose_disks(cluster, names):
         shutil.rmtree(cluster.folder / "nodes" / name)
 
 
+@stored_as("fallback")
 def test_a_weak_save_and_its_branches_keep_their_bits_and_become_safe(scene, tmp_path):
-    cluster = scene("fallback").up()
+    cluster = scene.up()
     for job in "123":
         cluster.wait_for(job, is_safe)
     unpacked = cluster.command("unpack", tmp_path / "pack").stdout.strip()
@@ -136,8 +139,9 @@ def test_a_weak_save_and_its_branches_keep_their_bits_and_become_safe(scene, tmp
 
 
 @pytest.mark.usefixtures("any_arithmetic")
+@stored_as("fallback")
 def test_a_fallback_still_serves_when_the_weak_save_is_lost(scene, tmp_path):
-    cluster = scene("fallback")
+    cluster = scene
     lose_disks(cluster, SURVIVORS)
     cluster.up().command("cluster", "accept-loss")  # only those two could vouch for the records
     assert_is_made_again_or_says_how(cluster, tmp_path)
@@ -149,22 +153,25 @@ def test_a_fallback_still_serves_when_the_weak_save_is_lost(scene, tmp_path):
             assert offered_step(status) == SAFE_STEP
 
 
+@stored_as("replay")
 def test_a_job_in_a_replay_has_its_old_bits_once_the_workers_return(scene, tmp_path):
-    cluster = scene("replay").up()
+    cluster = scene.up()
     cluster.wait_for("1", is_safe)
     assert_exports(cluster, "1", tmp_path)
     assert_goes_on(cluster, "1")
 
 
 @pytest.mark.usefixtures("any_arithmetic")
+@stored_as("replay")
 def test_a_job_in_a_replay_ends_it_or_says_how_if_the_workers_never_return(scene, tmp_path):
-    cluster = scene("replay")
+    cluster = scene
     lose_disks(cluster, SURVIVORS)
     assert_is_made_again_or_says_how(cluster.up(), tmp_path)
 
 
+@stored_as("trial")
 def test_a_job_on_trial_ends_it_or_says_how(scene, tmp_path):
-    assert_is_made_again_or_says_how(scene("trial").up(), tmp_path)
+    assert_is_made_again_or_says_how(scene.up(), tmp_path)
 
 
 def start_to_be_refuted(cluster):
@@ -181,24 +188,27 @@ def wait_until_vouched_for(cluster):
 def assert_goes_on_from_the_older_records(cluster, folder):
     wait_until_vouched_for(cluster)
     assert [job["job"] for job in cluster.json("queue")] == ["1"]
-    # 0.3.0 archived it without a receipt, so it stays listed until its user gives it up.
-    assert cluster.status("1")["snapshots"] == [10]
-    assert Api.leader(cluster).post("/v1/jobs/1/forget", {"step": 10})[0] == 200
+    if not list(cluster.folder.glob("nodes/*/receipts.json")):
+        # 0.3.0 archived it without a receipt, so it stays listed until its user gives it up.
+        assert cluster.status("1")["snapshots"] == [10]
+        assert Api.leader(cluster).post("/v1/jobs/1/forget", {"step": 10})[0] == 200
     cluster.wait_for("1", lambda status: not status["snapshots"])
     assert_exports(cluster, "1", folder, without=["snapshots"])
     assert_goes_on(cluster, "1")
     assert int(cluster.submit(folder / "case.toml")) > 2
 
 
+@stored_as("doubted")
 def test_doubted_disks_show_nothing_until_the_loss_is_accepted(scene_of_three, tmp_path):
-    cluster = scene_of_three("doubted")
+    cluster = scene_of_three
     start_to_be_refuted(cluster)
     cluster.command("cluster", "accept-loss", "--delete-saves")
     assert_goes_on_from_the_older_records(cluster, tmp_path)
 
 
+@stored_as("doubted")
 def test_doubted_disks_give_way_to_newer_ones_that_are_put_back(scene_of_three, tmp_path):
-    cluster = scene_of_three("doubted")
+    cluster = scene_of_three
     for newer in (tmp_path / "newer").iterdir():
         lose_disks(cluster, [newer.name])
         newer.rename(cluster.folder / "nodes" / newer.name)
@@ -208,8 +218,9 @@ def test_doubted_disks_give_way_to_newer_ones_that_are_put_back(scene_of_three, 
     assert_goes_on(cluster, "2")
 
 
+@stored_as("verdict")
 def test_a_doubted_disk_learns_that_its_loss_was_accepted(scene_of_three, tmp_path):
-    cluster = scene_of_three("verdict")
+    cluster = scene_of_three
     with contextlib.ExitStack() as stack:
         for name in "coordinator-2", "coordinator-3", "worker-1", "worker-2":
             stack.enter_context(background(
@@ -219,8 +230,9 @@ def test_a_doubted_disk_learns_that_its_loss_was_accepted(scene_of_three, tmp_pa
     assert_goes_on_from_the_older_records(cluster.up(), tmp_path)
 
 
+@stored_as("transfers")
 def test_half_done_transfers_are_finished(scene, tmp_path):
-    cluster = scene("transfers").up()
+    cluster = scene.up()
     old = tmp_path / "exported" / "1"
     assert_has_results(cluster.export("1", tmp_path / "cut"), old)
     assert not list((tmp_path / "cut").rglob(".unfinished"))
