@@ -112,7 +112,7 @@ inline constexpr bool kWorksInFull = !requires(const Plane& plane) {
 
 // By the computing frame at some time, less whole lengths of the box.
 inline double distance_travelled(const Case& settings, double time) {
-  const double rest = std::fmod(settings.flow.frame_velocity * time, settings.grid.lx);
+  const double rest = std::fmod(first_x_at(settings, time), settings.grid.lx);
   return rest < 0 ? rest + settings.grid.lx : rest;
 }
 
