@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/json.hpp"
+#include "base/wrong_bits.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr Index kTableVersion = 2;
+constexpr Index kSealsVersion = 3;
 // The first of kRowColumns, to which columns are only ever added at the end.
 constexpr std::size_t kPlainColumns = 11;
 
@@ -58,7 +60,14 @@ void take_table(ByteView& packed, std::vector<Row>& rows) {
   for (Index taken = 0; taken < count; ++taken) {
     Row& row = rows.emplace_back(Row{Step(take<Index>(packed))});
     for (const std::string& name : names) row[name] = take<double>(packed);
+    row.put_seal();
   }
+}
+
+void take_seals(ByteView& packed, std::span<Row> rows) {
+  const auto count = take<std::size_t>(packed);
+  if (count > rows.size()) fail("a job's log has more seals than rows");
+  for (Row& row : rows.last(count)) row.seal = take<std::uint64_t>(packed);
 }
 
 bool have_same_columns(const Row& a, const Row& b) {
@@ -83,6 +92,13 @@ Bytes pack_rows(std::span<const Row> rows) {
   return packed;
 }
 
+Bytes pack_sealed_rows(std::span<const Row> rows) {
+  Bytes packed = pack_rows(rows);
+  for (const Index number : {-kSealsVersion, std::ssize(rows)}) put(packed, number);
+  for (const Row& row : rows) put(packed, row.seal);
+  return packed;
+}
+
 Bytes pack_plain_rows(std::span<const Row> rows) {
   Bytes packed;
   for (const Row& row : rows) put_plain(packed, row);
@@ -94,14 +110,26 @@ void unpack_rows(ByteView packed, std::vector<Row>& rows) {
     const auto first = take<Index>(packed);
     if (first == -kTableVersion) {
       take_table(packed, rows);
+    } else if (first == -kSealsVersion) {
+      take_seals(packed, rows);
     } else if (first < 0) {
-      fail("a job's rows have a version above {}: use a newer millrace", kTableVersion);
+      fail("a job's rows have a version above {}: use a newer millrace", kSealsVersion);
     } else {
       Row& row = rows.emplace_back(Row{Step(first)});
       for (const auto& [name, column] : std::span(kRowColumns).first(kPlainColumns))
         row.*column = take<double>(packed);
+      row.put_seal();
     }
   }
+}
+
+void require_packed(ByteView packed, std::span<const Row> rows) {
+  std::vector<Row> found;
+  unpack_rows(packed, found);
+  const auto is_same = [](const Row& copy, const Row& row) {
+    return copy.is_sound() && (row.seal == 0 || copy.seal == row.seal);
+  };
+  if (!std::ranges::equal(found, rows, is_same)) throw WrongBits("a row of diagnostics");
 }
 
 }  // namespace millrace::inline cases

@@ -28,6 +28,9 @@ struct Row {
   double energy_residual = 0;  // of the kinetic energy's budget over the step
   // The columns that only some cases have, such as a scalar's. They follow the others, by name.
   std::map<std::string, double, std::less<>> extra;
+  // The checksum that it got where it was made, or else read, and that goes wherever it is copied.
+  // It is 0 in a row that only stands in for one.
+  std::uint64_t seal = 0;
 
   // Any column but `step`. One that the row lacks is added to `extra`.
   double& operator[](std::string_view name);
@@ -38,7 +41,12 @@ struct Row {
 
   // Equal for rows with the same bits.
   std::uint64_t hash() const;
-  bool operator==(const Row&) const = default;
+  // Once all its columns are filled.
+  void put_seal();
+  // False if it has changed since it got its seal.
+  bool is_sound() const;
+  // Leaves out the seal.
+  bool operator==(const Row& other) const;
 };
 
 // The columns that every row has after `step`, in the order in which they are shown.

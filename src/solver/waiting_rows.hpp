@@ -12,23 +12,19 @@ class WaitingRows {
  public:
   void add(Row row) {
     columns_ = row.columns();
-    rows_.push_back({row.hash(), std::move(row)});
+    row.put_seal();
+    rows_.push_back(std::move(row));
   }
   Index columns() const { return columns_; }  // of the last that was added
   // Once every rank has checked all that went into them.
   void release_until(Step step) { released_ = std::max(released_, step); }
 
-  bool any_released() const { return !rows_.empty() && rows_.front().row.step <= released_; }
+  bool any_released() const { return !rows_.empty() && rows_.front().step <= released_; }
   // If one has changed, it forgets them all and throws WrongBits.
   std::vector<Row> take_released();
 
  private:
-  struct Waiting {
-    std::uint64_t hash;
-    Row row;
-  };
-
-  std::deque<Waiting> rows_;
+  std::deque<Row> rows_;
   Step released_;
   Index columns_ = std::ssize(kRowColumns);
 };

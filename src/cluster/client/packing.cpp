@@ -195,8 +195,9 @@ std::vector<PackedRows> write_rows(HeldJob& job, const Path& path) {
   std::vector<Row> rows;
   const auto flush = [&] {
     const Bytes packed = pack_rows(rows);
-    file.write_at(file.size(), packed);
     runs.push_back({std::ssize(packed), checksum(packed)});
+    require_packed(packed, rows);
+    file.write_at(file.size(), packed);
     rows.clear();
   };
   job.for_each_row([&](const Row& row) {

@@ -1,6 +1,7 @@
 #include "cluster/leader/store.hpp"
 
 #include "base/lanes.hpp"
+#include "base/wrong_bits.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/jobs/announcements.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
@@ -191,6 +192,8 @@ bool BatchWriter::write(const JobId& id, Batch& batch) {
   }
 
   halt_if_broken(cluster_, *job);
+  // This ends the term, and the next leader reads the row again.
+  if (!job->next.progress.saved_row.is_sound()) throw WrongBits("the row of a job's save");
   LogChange change{.job = id, .append = job->log.unwritten(values_left_)};
   const Step logged = job->log.durable() + std::ssize(change.append);
   const JobRecord before = job->durable.value_or(JobRecord{});

@@ -28,7 +28,20 @@ MILLRACE_JSON(Alarm, step, is_exact, measure)
 MILLRACE_JSON(SolverStatus, phase, reason, suspect, by_damage, alarm, step, seconds_per_step,
               busy_seconds_per_step, send_seconds_per_step, save_error, save_error_step, damage,
               is_ready, first_step, phases, takeover, pause, awaits_save)
-MILLRACE_JSON(SolverUpdate, status, rows, shards, notice, attempt)
 MILLRACE_JSON(SolverLaunch, assignment, node, storage_folder, key, threads, mesh, is_rehearsal)
+
+// A row's own JSON is what users see, and has no seal.
+void to_json(Json& json, const SolverUpdate& value) {
+  json = {{"status", value.status}, {"rows", value.rows},       {"shards", value.shards},
+          {"notice", value.notice}, {"attempt", value.attempt}, {"seals", Json::array()}};
+  for (Json& seals = json["seals"]; const Row& row : value.rows) seals.push_back(row.seal);
+}
+
+void from_json(const Json& json, SolverUpdate& value) {
+  value = {json.at("status"), json.at("rows"), json.at("shards"),
+           json.at("notice").get<std::optional<SaveNotice>>(), json.at("attempt")};
+  const Json& seals = json.at("seals");
+  for (std::size_t number = 0; Row & row : value.rows) seals.at(number++).get_to(row.seal);
+}
 
 }  // namespace millrace::inline protocol

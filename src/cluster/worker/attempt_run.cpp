@@ -203,7 +203,9 @@ void AttemptRun::protect(const DatasetId& dataset, Shard& shard) {
 }
 
 void AttemptRun::forget_acknowledged() {
-  while (!rows_.empty() && rows_.front().step <= directive_.logged) rows_.pop_front();
+  // One whose step has changed must reach the leader, which then begins the attempt again.
+  while (!rows_.empty() && rows_.front().step <= directive_.logged && rows_.front().is_sound())
+    rows_.pop_front();
   // 0 means that no save is settled, so a save of step 0 stands until the attempt ends.
   const Step settled = std::max(directive_.saved, directive_.abandoned);
   if (settled == Step{}) return;

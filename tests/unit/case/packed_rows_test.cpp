@@ -51,9 +51,39 @@ TEST(PackedRows, OnesThatAreCutShortOrNewerAreRefused) {
   const Bytes packed = pack_rows(std::span(rows).last(3));
   for (std::size_t size = 1; size < packed.size(); ++size)
     EXPECT_ANY_THROW(unpacked(ByteView(packed).first(size))) << size;
-  const Index newer = -3;
+  const Index newer = -4;
   EXPECT_THAT([&] { unpacked(bytes_of(std::span(&newer, 1))); },
               testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("newer")));
+}
+
+// A changed name of a column counts too.
+TEST(PackedRows, NoFlippedBitGivesAnotherRowThatIsSound) {
+  std::vector<Row> rows = growing_rows();
+  std::ranges::for_each(rows, &Row::put_seal);
+  for (const auto pack : {pack_rows, pack_sealed_rows}) {
+    Bytes packed = pack(rows);
+    require_packed(packed, rows);
+    for (std::size_t bit = 0; bit < 8 * packed.size(); bit += 3) {
+      packed[bit / 8] ^= 1 << bit % 8;
+      EXPECT_ANY_THROW(require_packed(packed, rows)) << bit;
+      packed[bit / 8] ^= 1 << bit % 8;
+    }
+  }
+}
+
+TEST(PackedRows, ALogWithoutSealsGoesOnWithThem) {
+  std::vector<Row> rows = growing_rows();
+  std::ranges::for_each(rows, &Row::put_seal);
+  Bytes packed = pack_rows(std::span(rows).first(5));
+  const Bytes rest = pack_sealed_rows(std::span(rows).subspan(5));
+  packed.insert(packed.end(), rest.begin(), rest.end());
+  EXPECT_TRUE(std::ranges::equal(unpacked(packed), rows, {}, &Row::seal, &Row::seal));
+}
+
+TEST(Row, ItsSealIsAsLogsHaveStoredIt) {
+  Row row = growing_rows().back();
+  row.put_seal();
+  EXPECT_EQ(row.seal, 13984114128898084360U);
 }
 
 TEST(Row, ItsHashCoversEveryColumn) {

@@ -1,9 +1,10 @@
 #include <fcntl.h>
-#include <gtest/gtest-spi.h>
 #include <httplib.h>
 
 #include <random>
 
+#include "base/wrong_bits.hpp"
+#include "case/packed_rows.hpp"
 #include "coordinator/test_cluster.hpp"
 #include "flipped_bit.hpp"
 
@@ -21,6 +22,7 @@ std::vector<Row> rows_between(Index first, Index last) {
   // A job may gain a column.
   for (Row& row : rows)
     if (row.step > Step(3)) row["heat"] = row.time + 1;
+  std::ranges::for_each(rows, &Row::put_seal);
   return rows;
 }
 
@@ -98,14 +100,33 @@ TEST(RecordStore, AnyRangeOfALongLogReadsBackWhileEtcdHoldsFewKeys) {
   EXPECT_LE(std::ssize(cluster[0].etcd.list(kReferencePrefix)), last / 8192 + 1);
 }
 
-// Expected to fail. A row has no sum between its arrival and the entry that holds it.
-TEST(RecordStore, KnownIssueARowWithAFlippedBitIsNotStored) {
+TEST(RecordStore, ARowWithAFlippedBitIsNotStored) {
   TestCluster cluster(1);
   cluster.start_all();
   TestLeader leader(cluster[0]);
   const leader::Batch batch{.logs = {{"job", rows_between(1, 5)}}};
   const FlippedBit flipped(batch.logs[0].append[2].time);
-  EXPECT_NONFATAL_FAILURE(EXPECT_ANY_THROW(leader.store.commit(batch)), "doesn't");
+  EXPECT_THROW(leader.store.commit(batch), WrongBits);
+  EXPECT_TRUE(cluster[0].etcd.list("tail/").empty());
+}
+
+// As if the bit had flipped just before the entry got its checksum.
+TEST(RecordStore, ARowThatWasStoredWithAFlippedBitIsLostAndNotShown) {
+  TestCluster cluster(1);
+  cluster.start_all();
+  std::vector<Row> rows = rows_between(1, 5);
+  TestLeader(cluster[0]).store.commit({.logs = {{"job", rows}}});
+  const std::string key = "tail/job/000000000000000001";
+  {
+    const FlippedBit flipped(rows[2].time);
+    TestLeader writer(cluster[0]);
+    Entries entries(cluster[0].site, cluster[0].etcd, writer.term);
+    entries.load();
+    entries.commit({{{key, std::string(text_of(pack_sealed_rows(rows)))}}});
+  }
+  const TestLeader next(cluster[0]);
+  EXPECT_EQ(next.store.rows().read("job", Step(4), Step(5)), rows_between(4, 5));
+  EXPECT_THROW(next.store.rows().read("job", Step(1), Step(5)), FileLost);
 }
 
 TEST(RecordStore, AFileLostEverywhereIsLeftOutRatherThanStoppingTheCluster) {

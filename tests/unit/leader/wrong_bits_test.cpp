@@ -91,6 +91,21 @@ TEST(WrongBits, AnErrorCostsOneReturnToTheSaveAndItsMachineAStrike) {
       }
 }
 
+TEST(WrongBits, ARowThatChangesInItsWorkerCostsOneReturnToTheSave) {
+  for (const auto change : {+[](Row& row) { row.dissipation = std::nextafter(row.dissipation, 9); },
+                            +[](Row& row) { row.step.value ^= 1024; }}) {
+    Stepping run(pinned(2), 0);
+    std::vector<Row>& waiting = run.rank(0).solvers.front().report.rows;
+    run.world.run_until(
+        [&] { return !waiting.empty() && waiting.back().step > run.world.seen[run.job].step; }, 60);
+    waiting.back().put_seal();
+    change(waiting.back());
+    run.expect_an_undisturbed_end();
+    EXPECT_EQ(run.status()["attempt"], 2);
+    EXPECT_THAT(run.logs(), HasSubstr("wrong bits on its way"));
+  }
+}
+
 TEST(WrongBits, ARowThatIsNotFiniteOnceStrikesOnlyAMachineThatWasAlone) {
   for (const Index workers : {1, 2}) {
     Stepping run(pinned(workers), 0);

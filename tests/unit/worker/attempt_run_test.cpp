@@ -34,6 +34,10 @@ void play_solver(const SolverLaunch& launch, Link& worker) {
     for (int turbine = 0; turbine < 400; ++turbine) row[std::to_string(turbine)] = 1;
     for (row.step = Step(1); row.step.value <= 200; ++row.step) update.rows.push_back(row);
   }
+  if (id.job == "flips") {
+    for (const Index step : {1, 2, 3}) update.rows.emplace_back(Row{Step(step)}).put_seal();
+    update.rows[2].step.value ^= 2;
+  }
   if (id.job == "saves") {
     const DatasetId save{id.job, id.attempt, Step(10)};
     const std::vector<double> values(8, 1.0);
@@ -122,6 +126,15 @@ TEST_F(AttemptRunTest, SendsNoMoreOfAFarmsRowsThanOneCommitTakes) {
     obey();
   }
   EXPECT_EQ(duty.directive.logged.value, 200);
+}
+
+TEST_F(AttemptRunTest, PassesOnEachRowsSealAndDoesNotTakeAChangedRowForLogged) {
+  start("flips");
+  ASSERT_TRUE(await([&] { return !report.rows.empty(); }));
+  duty.directive.logged = Step(2);
+  obey();
+  ASSERT_EQ(report.rows.size(), 1U);
+  EXPECT_FALSE(report.rows[0].is_sound());
 }
 
 TEST_F(AttemptRunTest, TellsOfWrongBitsAtOnceSinceTheLeaderTakesNoRowWithThem) {

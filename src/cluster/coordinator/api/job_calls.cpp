@@ -165,7 +165,8 @@ HttpResponse show_rows(const Call& call) {
     const bool has_all = call.request.query.contains("columns");
     if (has_all && call.request.query.find("columns")->second != "all")
       throw HttpError(400, "columns can only be all");
-    answer["rows"] = Json::binary(has_all ? pack_rows(rows) : pack_plain_rows(rows));
+    const auto pack = call.request.query.contains("seals") ? pack_sealed_rows : pack_rows;
+    answer["rows"] = Json::binary(has_all ? pack(rows) : pack_plain_rows(rows));
   }
   HttpResponse response = binary ? cbor_response(answer) : with_rows(answer, rows);
   response.share = std::move(share);

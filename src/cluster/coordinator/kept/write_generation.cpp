@@ -293,6 +293,7 @@ class GenerationWriter {
       if (std::ssize(rows) != last - first + 1) fail("its rows have been deleted");
       const Bytes packed = pack_rows(rows);
       run = {std::ssize(packed), checksum(packed)};
+      require_packed(packed, rows);
       for (const std::string& name : kept_names(run)) place_->write_whole(name, packed);
       if (!mend(run)) fail("its rows do not read back as they were written");
     });

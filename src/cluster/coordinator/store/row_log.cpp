@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/wrong_bits.hpp"
 #include "case/packed_rows.hpp"
 #include "cluster/leader/state/log.hpp"
 
@@ -20,7 +21,9 @@ const std::string kSaved = "saved/";
 // Of a file that no coordinator has, for a segment whose name is lost.
 const std::string kLostName = "0-0-0-0000000000000000";
 
-std::string pack(const std::vector<Row>& rows) { return std::string(text_of(pack_rows(rows))); }
+std::string pack(const std::vector<Row>& rows) {
+  return std::string(text_of(pack_sealed_rows(rows)));
+}
 
 std::string key_for(const std::string& prefix, const JobId& job, Step step) {
   return fmt::format("{}{}/{:018}", prefix, job, step.value);
@@ -57,7 +60,8 @@ void RowLog::load_tails(LoadedEntries& entries) {
     Log& log = logs_[job];
     while (log.last() + 1 < first) log.tail.push_back(leader::lost_row(log.last() + 1));
     for (Row& row : rows)
-      log.tail.push_back(is_lost ? leader::lost_row(log.last() + 1) : std::move(row));
+      log.tail.push_back(is_lost || !row.is_sound() ? leader::lost_row(log.last() + 1)
+                                                    : std::move(row));
     ++log.tail_keys;
     log.appended = monotonic_seconds();
     with_tails_.insert(job);
@@ -99,7 +103,8 @@ void RowLog::apply(const std::vector<LogChange>& logs, Changes& into) {
     if (change.saved) into.values[kSaved + job] = std::to_string(change.saved->value);
     if (change.append.empty()) continue;
     Log& log = logs_[job];
-    into.values[key_for(kTails, job, log.last() + 1)] = pack(change.append);
+    auto& packed = into.values[key_for(kTails, job, log.last() + 1)];
+    require_packed(bytes_of(packed.emplace(pack(change.append))), change.append);
     for (const Row& row : change.append) {
       if (row.step != log.last() + 1)
         fail("row {} cannot follow row {} of job {}", row.step, log.last(), job);
@@ -112,6 +117,7 @@ void RowLog::apply(const std::vector<LogChange>& logs, Changes& into) {
 }
 
 std::optional<Changes> RowLog::seal(const Head& transaction) {
+  if (has_wrong_bits_) throw WrongBits("a row of diagnostics");
   const double now = monotonic_seconds();
   const auto due = std::ranges::find_if(with_tails_, [&](const JobId& job) {
     const Log& log = logs_.at(job);
@@ -133,7 +139,9 @@ std::optional<Changes> RowLog::seal(const Head& transaction) {
     } catch (const FileLost& error) {
       spdlog::error("job {} has lost rows: {}", job, error.what());
     }
-    name = files_.write(transaction, packed + pack(log.tail));
+    const std::string joined = packed + pack(log.tail);
+    name = files_.write(transaction, joined);
+    require_packed(bytes_of(joined).subspan(packed.size()), log.tail);
   } catch (const Unavailable& error) {
     spdlog::warn("job {}'s rows stay in etcd for now: {}", job, error.what());
     sealing_failed_ = monotonic_seconds();
@@ -159,13 +167,19 @@ Step RowLog::last(const JobId& job) const {
   return found == logs_.end() ? Step(0) : found->second.last();
 }
 
-std::vector<Row> RowLog::run_around(const JobId& job, Step step) const {
-  for (std::string missing;;) {
+std::vector<Row> RowLog::run_around(const JobId& job, Step step, Step wanted) const {
+  for (std::string missing, doubted;;) {
     std::unique_lock lock(mutex_);
     const auto found = logs_.find(job);
     if (found == logs_.end() || step > found->second.last()) return {};
     const Log& log = found->second;
-    if (step > log.sealed()) return {log.tail.begin() + (step - log.sealed() - 1), log.tail.end()};
+    if (step > log.sealed()) {
+      std::vector<Row> rows(log.tail.begin() + (step - log.sealed() - 1),
+                            log.tail.begin() + (std::min(wanted, log.last()) - log.sealed()));
+      if (std::ranges::all_of(rows, &Row::is_sound)) return rows;
+      has_wrong_bits_ = true;
+      fail<Unavailable>("the leader has wrong bits in a row, and is reading its records again");
+    }
     const auto segment = log.segments.lower_bound(step);
     const auto [last, name] = std::pair(*segment);
     lock.unlock();
@@ -178,6 +192,11 @@ std::vector<Row> RowLog::run_around(const JobId& job, Step step) const {
       spdlog::error("job {} has lost rows: {}", job, error.what());
       for (Step each = step; each <= last; ++each) rows.push_back(leader::lost_row(each));
     }
+    // The bit may have changed only as the file was read.
+    if (!std::ranges::all_of(rows, &Row::is_sound) && std::exchange(doubted, name) != name)
+      continue;
+    for (Step each = last - std::ssize(rows); Row & row : rows)
+      if (++each; !row.is_sound()) row = leader::lost_row(each);
     return rows;
   }
 }
@@ -195,7 +214,7 @@ std::vector<Row> RowLog::read(const JobId& job, Step first, Step last) const {
 std::vector<Row> RowLog::read_or_lost(const JobId& job, Step first, Step last) const {
   std::vector<Row> rows;
   for (Step next = first; next <= last; next = first + std::ssize(rows)) {
-    const std::vector<Row> run = run_around(job, next);
+    const std::vector<Row> run = run_around(job, next, last);
     if (run.empty()) break;
     const Step base = run.front().step;
     rows.insert(rows.end(), run.begin() + (next - base),

@@ -2,6 +2,8 @@
 // *tail* is sealed into a file, so etcd holds one short key for some 8,000 rows.
 #pragma once
 
+#include <atomic>
+
 #include "cluster/coordinator/store/entries.hpp"
 #include "cluster/coordinator/store/file_store.hpp"
 #include "cluster/leader/leader.hpp"
@@ -20,12 +22,15 @@ class RowLog {
   // Any of those may be a leader::lost_row.
   std::map<JobId, std::vector<Row>> load(LoadedEntries& entries);
 
+  // These two throw WrongBits if a row has changed in memory. That ends the term, and the next
+  // leader has it from etcd, or from the worker.
   void apply(const std::vector<LogChange>& logs, Changes& into);
   // The changes that seal one tail, if any is due. It writes a file for `transaction`.
   std::optional<Changes> seal(const Head& transaction);
 
   Step last(const JobId& job) const;
-  // The rows from `first` to `last` that the log has. Throws FileLost if one of them is lost.
+  // The rows from `first` to `last` that the log has. Throws FileLost if one of them is lost,
+  // and Unavailable if one has changed in memory.
   std::vector<Row> read(const JobId& job, Step first, Step last) const;
 
  private:
@@ -41,14 +46,15 @@ class RowLog {
 
   void load_tails(LoadedEntries& entries);
   std::vector<Row> read_or_lost(const JobId& job, Step first, Step last) const;
-  // Some rows that include `step`, or none if it is not in the log.
-  std::vector<Row> run_around(const JobId& job, Step step) const;
+  // Some rows that include `step`, or none if it is not in the log. None after `wanted` is needed.
+  std::vector<Row> run_around(const JobId& job, Step step, Step wanted) const;
 
   FileStore& files_;
   mutable std::mutex mutex_;
   std::map<JobId, Log> logs_;
   std::set<JobId> with_tails_;
   double sealing_failed_ = 0;
+  mutable std::atomic<bool> has_wrong_bits_ = false;  // in a tail, as a reader has found
 };
 
 }  // namespace millrace::coordinator

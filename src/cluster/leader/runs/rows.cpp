@@ -8,6 +8,8 @@
 namespace millrace::leader {
 
 void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows) {
+  if (!std::ranges::all_of(rows, &Row::is_sound))
+    return end_attempt(cluster, job, "a row of diagnostics got wrong bits on its way to the log");
   const Step before = computed(job.next, job.log.end());
   Step reached = before;
   for (const Row& row : rows) {

@@ -9,14 +9,17 @@ Log::Log(const Row& saved, std::span<const Row> rows) : rows_{saved} {
   for (const Row& row : rows) {
     if (row.step != end() + 1) continue;
     append(is_lost_row(row) ? Row(last()) : row);
+    if (!is_lost_row(row)) continue;
     rows_.back().step = row.step;
-    if (is_lost_row(row)) lost_.insert(row.step);
+    rows_.back().seal = 0;
+    lost_.insert(row.step);
   }
   durable_ = end();
 }
 
 void Log::restore(const Row& row) {
-  if (lost_.erase(row.step) > 0) rows_.at(row.step - rows_.front().step) = row;
+  if (lost_.erase(row.step) > 0 || !at(row.step).is_sound())
+    rows_.at(row.step - rows_.front().step) = row;
 }
 
 std::vector<Row> Log::unwritten(Index& values_left) const {

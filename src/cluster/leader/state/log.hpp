@@ -23,7 +23,8 @@ class Log {
   Step durable() const { return durable_; }
 
   void append(const Row& row) { rows_.push_back(row); }
-  // A row that is lost has the values of the one before, until it has been computed again.
+  // A row that is lost has the values of the one before, until it has been computed again. One that
+  // has changed in memory is replaced too.
   void restore(const Row& row);
   // The first rows that are not durable. Their values count against `values_left`.
   std::vector<Row> unwritten(Index& values_left) const;
