@@ -4,6 +4,7 @@
 
 #include "base/portable_math.hpp"
 #include "case/drives.hpp"
+#include "case/phases.hpp"
 #include "case/scales.hpp"
 
 namespace millrace::inline analysis {
@@ -20,7 +21,9 @@ std::optional<double> period_of_cycle(const Case& settings) {
 }
 
 Phasor phase_of_cycle(const Case& settings, double time) {
-  const double angle = 2 * std::numbers::pi / period_of_cycle(settings).value() * time;
+  const double angle =
+      2 * std::numbers::pi / period_of_cycle(settings).value() * time +
+      (walls_swing(settings) ? oscillation_phase(settings) : pulsation_phase(settings));
   return {portable::cos(angle), portable::sin(angle)};
 }
 

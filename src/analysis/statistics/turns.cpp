@@ -1,5 +1,7 @@
 #include "analysis/statistics/turns.hpp"
 
+#include <numbers>
+
 #include "base/bytes.hpp"
 #include "case/drives.hpp"
 #include "case/scales.hpp"
@@ -11,63 +13,92 @@ constexpr Index kMostSamplesBetweenCostly = 8;
 
 constexpr Index kPlacesForeseen = 16;
 
-// How far a pick at that phase would go along with the lean. Low harmonics count most.
-double along(const Turns::Lean& lean, Phasor phase) {
-  double sum = 0, order = 1;
-  Phasor harmonic = 1;
-  for (const InPlane& sums : lean) {
-    harmonic *= phase;
-    sum += dot(sums, {harmonic.real(), harmonic.imag()}) / order++;
-  }
+// Evenly spaced samples that lean by this many of them have a beat with a tone that is too slow for
+// error bars to see.
+constexpr double kMostLean = 12;
+
+using Phases = std::array<Phasor, std::tuple_size_v<Tones>>;
+
+Phases phases_at(const Tones& tones, double time) {
+  Phases phases;
+  std::ranges::transform(tones, phases.begin(), [&](const Tone& tone) { return tone.at(time); });
+  return phases;
+}
+
+// In picks.
+double most_lean(const Tone& tone, double spacing) {
+  return (kMostLean + lean_of_part_period(tone.frequency / tone.order, spacing)) *
+         std::max(1.0, tone.order / 2);
+}
+
+// How far a pick at those phases would go along with the lean.
+double along(const Turns::Lean& lean, const Tones& tones, const Phases& phases) {
+  double sum = 0;
+  for (std::size_t n = 0; n < tones.size(); ++n)
+    sum += dot(lean[n], {phases[n].real(), phases[n].imag()}) / tones[n].order;
   return sum;
 }
 
-// It looks one period ahead at the most.
-bool is_worth_waiting(const Turns::Lean& lean, Phasor phase, const Turns::Candidate& now,
-                      const Case& settings) {
+// It looks one period of the slowest tone ahead at the most.
+bool is_worth_waiting(const Turns::Lean& lean, const Tones& tones, Phases phases,
+                      const Turns::Candidate& now) {
   const Index left = now.run - now.place - 1;
   if (left == 0) return false;
-  if (!now.gap) return along(lean, phase) > 0;
-  const double reach =
-      std::min(static_cast<double>(left), period_of_cycle(settings).value() / *now.gap);
+  const double present = along(lean, tones, phases);
+  if (!now.gap) return present > 0;
+  const double reach = std::min(static_cast<double>(left), 1 / (slowest_of(tones) * *now.gap));
   const Index stride = std::max<Index>(static_cast<Index>(reach) / kPlacesForeseen, 1);
-  const Phasor turn = phase_of_cycle(settings, static_cast<double>(stride) * *now.gap);
-  Phasor later = phase;
-  for (Index n = 1; n <= std::min(kPlacesForeseen, left / stride); ++n)
-    if (along(lean, later *= turn) < along(lean, phase)) return true;
+  const Phases turns = phases_at(tones, static_cast<double>(stride) * *now.gap);
+  for (Index n = 1; n <= std::min(kPlacesForeseen, left / stride); ++n) {
+    std::ranges::transform(phases, turns, phases.begin(), std::multiplies());
+    if (along(lean, tones, phases) < present) return true;
+  }
   return false;
 }
 
 }  // namespace
 
-bool Turns::picks(const Case& settings, const Candidate& now) {
+bool Turns::picks(const Tones& tones, const Candidate& now) {
   if (now.place == 0) is_waiting = true;
   if (!is_waiting) return false;
-  const Phasor phase = phase_of_cycle(settings, now.time);
-  if (is_steered && is_worth_waiting(lean, phase, now, settings)) return false;
-  Phasor weighted = now.weight;
-  for (auto& [cosine, sine] : lean) {
-    weighted *= phase;
-    cosine += weighted.real();
-    sine += weighted.imag();
+  const Phases phases = phases_at(tones, now.time);
+  if (is_steered && is_worth_waiting(lean, tones, phases, now)) return false;
+  for (std::size_t n = 0; n < tones.size(); ++n) {
+    lean[n][0] += now.weight * phases[n].real();
+    lean[n][1] += now.weight * phases[n].imag();
   }
   is_waiting = false;
   return true;
 }
 
-void Turns::steer_if_leaning_beyond(double limit) {
-  for (double order = 1; const InPlane& sums : lean)
-    if (norm(sums) > limit * std::max(1.0, order++ / 2)) is_steered = true;
+void Turns::steer_if_leaning(const Tones& tones, double weight, double spacing) {
+  for (std::size_t n = 0; n < tones.size(); ++n)
+    if (tones[n].frequency > 0 && norm(lean[n]) > weight * most_lean(tones[n], spacing))
+      is_steered = true;
+}
+
+bool would_lean(const Tones& tones, double spacing) {
+  return std::ranges::any_of(tones, [&](const Tone& tone) {
+    return tone.frequency > 0 &&
+           std::abs(tone.at(spacing / 2).imag()) * most_lean(tone, spacing) < 1;
+  });
+}
+
+double lean_of_part_period(double frequency, double spacing) {
+  return 1 / (std::numbers::pi * frequency * spacing);
+}
+
+Index random_place(Index run, Index length) {
+  return static_cast<Index>(checksum(bytes_of(std::span(&run, 1))) %
+                            static_cast<std::uint64_t>(length));
 }
 
 Index costly_place(const Case& settings, Index run) {
   const bool may_have_period =
       is_buoyant(settings) || rotation_rate(settings) != 0 || Drives::acts(settings) ||
+      may_repeat_by_table(settings, 0, INFINITY) ||
       std::ranges::any_of(settings.scalars, &ScalarSettings::has_unsteady_walls);
-  if (run == 0 || !may_have_period) return 0;
-  const Index length = costly_period(settings);
-  return static_cast<Index>(checksum(bytes_of(std::span(&run, 1))) %
-                            static_cast<std::uint64_t>(length));
+  return run == 0 || !may_have_period ? 0 : random_place(run, costly_period(settings));
 }
 
 Index costly_period(const Case& settings) {

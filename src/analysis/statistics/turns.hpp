@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "analysis/statistics/swing.hpp"
+#include "analysis/statistics/tones.hpp"
 
 namespace millrace::inline analysis {
 
@@ -12,30 +12,36 @@ namespace millrace::inline analysis {
 // little that is new.
 inline constexpr Index kStepsBetweenCostly = 80;
 
-// The harmonics of the cycle that samples must not follow. The turbulence has the second.
-inline constexpr Index kHarmonics = 8;
-
-// Picks from each run so that the picks cover the case's cycle. It is saved.
+// Picks from each run so that the picks cover the phases of all the case's tones. It is saved.
 struct Turns {
   struct Candidate {
     Index place, run;  // among how many
     double time, weight;
     std::optional<double> gap;  // the time until the next place, if they are evenly spaced
   };
-  using Lean = std::array<InPlane, kHarmonics>;
+  using Lean = std::array<InPlane, std::tuple_size_v<Tones>>;
 
-  Lean lean{};              // the picks' weighted sums of each harmonic
+  Lean lean{};              // the picks' weighted sums of each tone
   bool is_steered = false;  // or else a run's first is picked
   bool is_waiting = false;  // the present run has had no pick yet
 
   // If so, it counts as picked.
-  bool picks(const Case& settings, const Candidate& now);
-  // Higher harmonics are weaker, and may lean further.
-  void steer_if_leaning_beyond(double limit);
+  bool picks(const Tones& tones, const Candidate& now);
+  // For picks that usually have that weight, and lie that far apart in time.
+  void steer_if_leaning(const Tones& tones, double weight, double spacing);
 };
 
-// Of the costly sample in that run of samples, if the case has no cycle. It is scattered if waves,
-// the drives or a scalar's walls may give the flow a period, and else the first.
+// Whether picks that keep that spacing would come to lean.
+bool would_lean(const Tones& tones, double spacing);
+
+// The lean, in picks, that a part of one period leaves at the most.
+double lean_of_part_period(double frequency, double spacing);
+
+// A place in that run, in no order that any period could follow.
+Index random_place(Index run, Index length);
+
+// Of the costly sample in that run of samples, if it is not steered. It is scattered if waves,
+// the drives or a timetable may give the flow a period, and else the first.
 Index costly_place(const Case& settings, Index run);
 
 // The samples in one costly turn.

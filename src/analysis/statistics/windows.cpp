@@ -15,23 +15,13 @@
 namespace millrace::inline analysis {
 namespace {
 
-// Evenly spaced samples that lean by this many of them have a beat with the walls' period that is
-// too slow for error bars to see.
-constexpr double kMostLean = 12;
-
-// The lean, in samples, that a part of one period leaves at the most.
-double lean_of_part_period(const Case& settings, double spacing) {
-  return period_of_cycle(settings).value() / (std::numbers::pi * spacing);
-}
-
 // The sum of the walls' phases at evenly spaced times.
 Phasor sum_of_phases(const Case& settings, double first, double spacing, double count) {
-  const double divisor = phase_of_cycle(settings, spacing / 2).imag();
-  const double size = std::abs(divisor) * count > 1e-6
-                          ? phase_of_cycle(settings, count * spacing / 2).imag() / divisor
-                          : 0;
-  return size != 0 ? size * phase_of_cycle(settings, first + (count - 1) * spacing / 2)
-                   : count * phase_of_cycle(settings, first);
+  const Tone walls{1 / period_of_cycle(settings).value()};
+  const double divisor = walls.at(spacing / 2).imag();
+  const double size =
+      std::abs(divisor) * count > 1e-6 ? walls.at(count * spacing / 2).imag() / divisor : 0;
+  return size != 0 ? size * walls.at(first + (count - 1) * spacing / 2) : count * walls.at(first);
 }
 
 bool has_average_by_phase(const Case& settings) {
@@ -39,8 +29,14 @@ bool has_average_by_phase(const Case& settings) {
                              [](const AverageSettings& average) { return average.phases > 1; });
 }
 
-// A place in that run of steps. The golden ratio spreads these evenly, and never repeats them.
-Index scattered_place(Index run, Index length) {
+// Nothing unless the samples are scattered. A timetable's period is unknown, so it needs chance.
+// Evenly spaced samples may meet only a few phases of an average, and still have no lean to steer
+// by. The golden ratio spreads those more evenly than chance would.
+std::optional<Index> scattered_place(const Case& settings, Index run, double time) {
+  const Index length = settings.statistics.every_steps;
+  // Its numbers are not those by which costly_place picks from these samples.
+  if (may_repeat_by_table(settings, time, time)) return random_place(-run, length);
+  if (!has_average_by_phase(settings)) return std::nullopt;
   const double part = std::fmod(static_cast<double>(run) * std::numbers::phi, 1.0);
   return static_cast<Index>(part * static_cast<double>(length));
 }
@@ -63,7 +59,7 @@ Window Window::of_sample(const Case& settings, double time, double weight) {
     sample.phase = {weight * phase.real(), weight * phase.imag()};
     sample.phase_weight = weight;
   }
-  const auto add_harmonics = [&](double period, Turns::Lean& sums) {
+  const auto add_harmonics = [&](double period, Harmonics& sums) {
     if (period == 0) return;
     const auto [cosine, sine] = phase_at(period, time, 1);
     sample.harmonics_weight = weight;
@@ -166,30 +162,32 @@ void Windows::join_pairs() {
 
 bool Windows::samples_step(const Case& settings, Step step, double time, double weight) {
   const Index every = settings.statistics.every_steps, place = step.value % every;
-  // Evenly spaced samples may meet only a few phases, and still have no lean to steer by.
-  const bool scatters = has_average_by_phase(settings);
-  if (scatters) {
-    if (place == 0) steps.is_waiting = true;
-    if (!steps.is_steered && place < scattered_place(step.value / every, every)) return false;
-  }
-  if (!period_of_cycle(settings)) return std::exchange(steps.is_waiting, false) || place == 0;
-  if (!steps.picks(settings, {place, every, time, weight, weight})) return false;
-  if (scatters) steps.is_steered = false;  // and so only while the lean lasts
-  if (const Window so_far = total(); so_far.samples > 0) {
+  if (place == 0) steps.is_waiting = true;
+  if (!steps.is_waiting) return false;
+  const std::optional<Index> scattered = scattered_place(settings, step.value / every, time);
+  if (scattered && !steps.is_steered && place < *scattered) return false;
+  const Tones tones = tones_of(settings);
+  // A fixed step's lean can be foreseen, which a short job needs.
+  if (const auto& dt = settings.time.dt; dt && !scattered && every > 1)
+    steps.is_steered |= would_lean(tones, *dt * static_cast<double>(every));
+  if (!steps.picks(tones, {place, every, time, weight, weight})) return false;
+  if (scattered) steps.is_steered = false;  // and so only while the lean lasts
+  if (const Window so_far = slowest_of(tones) > 0 ? total() : Window{}; so_far.samples > 0) {
     const double usual = so_far.weight / static_cast<double>(so_far.samples);
-    steps.steer_if_leaning_beyond(
-        usual * (kMostLean + lean_of_part_period(settings, usual * static_cast<double>(every))));
+    steps.steer_if_leaning(tones, usual, usual * static_cast<double>(every));
   }
   return true;
 }
 
 bool Windows::makes_costly(const Case& settings, double time, double weight) {
   const Index every = costly_period(settings), samples = total().samples;
-  if (!period_of_cycle(settings)) return samples % every == costly_place(settings, samples / every);
+  if (forcing_periods(settings)[0] == 0 || may_repeat_by_table(settings, 0, INFINITY))
+    return samples % every == costly_place(settings, samples / every);
   costly_samples.is_steered = true;
   const double gap = weight * static_cast<double>(settings.statistics.every_steps);
-  return costly_samples.picks(settings, {samples % every, every, time, weight,
-                                         steps.is_steered ? std::nullopt : std::optional(gap)});
+  return costly_samples.picks(
+      tones_of(settings),
+      {samples % every, every, time, weight, steps.is_steered ? std::nullopt : std::optional(gap)});
 }
 
 void Windows::add(const Case& settings, double time, double weight, bool with_costly,
@@ -254,7 +252,7 @@ bool Windows::are_locked_to_walls(const Case& settings, Range windows, Index eve
   if (earlier == 0) return false;
   const double picked = static_cast<double>(total(windows).samples) / static_cast<double>(every);
   const double limit = std::max(std::min(3 * std::sqrt(picked), 0.9 * picked), kLeastLock) +
-                       lean_of_part_period(settings, spacing);
+                       lean_of_part_period(1 / period_of_cycle(settings).value(), spacing);
   return std::ranges::any_of(lean, [&](Phasor sum) {
     return norm(InPlane{sum.real(), sum.imag()}) > limit;
   });
@@ -263,7 +261,18 @@ bool Windows::are_locked_to_walls(const Case& settings, Range windows, Index eve
 MILLRACE_JSON(Window, first_time, last_time, samples, weight, budget_samples, phase, phase_weight,
               wall_shifts, pulse, pulse_weight, levels, harmonics, other_harmonics,
               harmonics_weight)
-MILLRACE_JSON(Turns, lean, is_steered, is_waiting)
+
+void to_json(Json& json, const Turns& value) {
+  // A case's tones mostly come first, so the rest need not be stored.
+  std::vector<InPlane> lean(value.lean.begin(), value.lean.end());
+  while (std::ssize(lean) > kHarmonics && lean.back() == InPlane{}) lean.pop_back();
+  json = {{"lean", lean}, {"is_steered", value.is_steered}, {"is_waiting", value.is_waiting}};
+}
+
+void from_json(const Json& json, Turns& value) {
+  value = {.is_steered = json.at("is_steered"), .is_waiting = json.at("is_waiting")};
+  for (std::size_t n = 0; const Json& sums : json.at("lean")) value.lean.at(n++) = sums;
+}
 
 void to_json(Json& json, const Windows& value) {
   json = {{"start_time", value.start_time},

@@ -46,7 +46,8 @@ struct Window {
   ScalarLevels levels{};
   // As `phase` and its weight, for the harmonics of the cycle, or else of a wave on the walls.
   // `other_harmonics` are those of the second of its forcing_periods.
-  Turns::Lean harmonics{}, other_harmonics{};
+  using Harmonics = std::array<InPlane, kHarmonics>;
+  Harmonics harmonics{}, other_harmonics{};
   double harmonics_weight = 0;
 
   static Window of_sample(const Case& settings, double time, double weight);
