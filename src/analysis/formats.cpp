@@ -6,14 +6,14 @@
 namespace millrace::inline analysis {
 
 MILLRACE_JSON(Shortfall, fault, time_needed)
-MILLRACE_JSON(ObservedSummary, windows, mean_pressure, was_rounded, shortfalls, means_at_phase_0,
-              way_back)
+MILLRACE_JSON(ObservedSummary, windows, mean_pressure, p_weight, was_rounded, shortfalls,
+              means_at_phase_0, way_back)
 MILLRACE_JSON(RecordedProbe, x, y, z, owner)
 MILLRACE_JSON(RecordsIndex, instants, values_in_instant, ranks, planes, probes, probe_every_steps)
 
 namespace {
 
-constexpr Index kStatisticsFormat = 3;  // it does not change when a statistic is added
+constexpr Index kStatisticsFormat = 4;  // it does not change when a statistic is added
 constexpr Index kRecordsFormat = 3;
 constexpr Index kRules =
     1;  // it rises in each release that gives the same sums other errors or verdicts

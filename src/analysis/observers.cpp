@@ -117,13 +117,14 @@ bool Observers::end_job() const { return state_->ends_job; }
 
 ObservedState Observers::state(const Flow& flow) {
   // With the mean stored, a part of the field can be exported without reading all of p.
-  std::array mean_pressure{state_->pressure_mean.own_part(flow.p)};
+  std::array mean_pressure{state_->pressure_mean.own_part(flow)};
   state_->pressure_sum.start(mean_pressure);
   ObservedState observed{.convergence = encode(state_->convergence())};
   observed.arrays = state_->sampler.arrays();
   state_->pressure_sum.finish(mean_pressure);
   ObservedSummary summary{.windows = state_->sampler.windows(),
                           .mean_pressure = mean_pressure[0],
+                          .p_weight = flow.p_weight,
                           .shortfalls = state_->shortfalls};
   state_->phase_keeper.add_to(summary, &flow);
   observed.scalars = summary.encoded();

@@ -188,8 +188,12 @@ void LatticeReadings::read_line(const Flow& flow, Index quantity, Index j, Index
     const auto& at_z = lattice_.z.position;
     const Cubic z = at_z ? across_z(grid, variable, k, *at_z) : centred(k, variable == Variable::w);
     for (Index a = 0; a < Cubic::kNodes; ++a)
-      for (Index b = 0; b < Cubic::kNodes; ++b)
-        add(field_of(flow, variable), y.first + a, z.first + b, y.weights[a] * z.weights[b]);
+      for (Index b = 0; b < Cubic::kNodes; ++b) {
+        const double weight = y.weights[a] * z.weights[b];
+        const double lead = variable == Variable::p ? weight * flow.p_weight : 0;
+        add(field_of(flow, variable), y.first + a, z.first + b, weight + lead);
+        add(flow.p_before, y.first + a, z.first + b, -lead);
+      }
   };
   if (quantity < std::ssize(variables_)) {
     const Variable own = variables_[quantity];

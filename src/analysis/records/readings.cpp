@@ -34,31 +34,33 @@ double interpolated(const Cubic& cubic, const auto& node) {
 
 }  // namespace
 
+Cubic Readings::cubic_at(Variable variable, double x) const {
+  return Cubic::evenly_spaced((x - moved_) / settings_.grid.dx() - offset_in_x(variable));
+}
+
 // Of one variable.
 class Readings::Reading {
  public:
-  Reading(const Readings& readings, Variable variable)
-      : grid_(readings.settings_.grid),
+  Reading(const Case& settings, const Flow& flow, Variable variable)
+      : grid_(settings.grid),
+        flow_(flow),
         variable_(variable),
-        added_(variable == Variable::u ? readings.settings_.flow.frame_velocity : 0),
-        moved_(readings.moved_) {}
+        added_(variable == Variable::u ? settings.flow.frame_velocity : 0) {}
 
-  Cubic cubic_at(double x) const {
-    return Cubic::evenly_spaced((x - moved_) / grid_.dx() - offset_in_x(variable_));
+  double at(Index j, Index k, Index i) const {
+    return at_velocitys_time([&](const SplitView& field) { return field(j, k, i) + added_; });
   }
-
-  double at(const SplitView& field, Index j, Index k, Index i) const {
-    return field(j, k, i) + added_;
-  }
-  double part_at(const SplitView& field, Index j, Index k, const Cubic& x) const {
-    const bool has_first = field.box().x.contains(wrap(x.first, grid_.nx));
+  double part_at(Index j, Index k, const Cubic& x) const {
     const auto part = [&](const auto& view) {
       return x.of_periodic_part(view.line(j, k), view.box.x, grid_.nx);
     };
-    return std::visit(part, field.fluctuation) + (has_first ? field.profile_at(j) + added_ : 0);
+    return at_velocitys_time([&](const SplitView& field) {
+      const bool has_first = field.box().x.contains(wrap(x.first, grid_.nx));
+      return std::visit(part, field.fluctuation) + (has_first ? field.profile_at(j) + added_ : 0);
+    });
   }
-  double centred_part_at(const SplitView& field, Index j, Index k, const Cubic& x) const {
-    return (part_at(field, j, k, x) + part_at(field, j + upper_y(), k + upper_z(), x)) / 2;
+  double centred_part_at(Index j, Index k, const Cubic& x) const {
+    return (part_at(j, k, x) + part_at(j + upper_y(), k + upper_z(), x)) / 2;
   }
 
   // How far the cell's other face is, if the variable sits on faces along that axis.
@@ -67,9 +69,17 @@ class Readings::Reading {
   Index upper_z() const { return variable_ == Variable::w ? 1 : 0; }
 
  private:
+  double at_velocitys_time(const auto& value_in) const {
+    const double stored = value_in(field_);
+    if (variable_ != Variable::p) return stored;
+    return stored + flow_.p_weight * (stored - value_in(flow_.p_before));
+  }
+
   const Grid& grid_;
+  const Flow& flow_;
   Variable variable_;
-  double added_, moved_;
+  const SplitView& field_ = field_of(flow_, variable_);
+  double added_;
 };
 
 Readings::Readings(const Case& settings, double time)
@@ -78,7 +88,7 @@ Readings::Readings(const Case& settings, double time)
 
 bool Readings::has_part(Range cells, double x) const {
   for (const Variable variable : kVariables) {
-    const Index first = Reading(*this, variable).cubic_at(x).first;
+    const Index first = cubic_at(variable, x).first;
     for (Index node = first; node < first + Cubic::kNodes; ++node)
       if (cells.contains(wrap(node, settings_.grid.nx))) return true;
   }
@@ -94,21 +104,18 @@ void Readings::of_plane(const Flow& flow, const PlaneSettings& plane,
       for (Index b = axes[1].begin; b < axes[1].end; ++b) *next++ = value(a, b);
   };
   for (const Variable variable : variables) {
-    const Reading value(*this, variable);
-    const SplitView& field = field_of(flow, variable);
+    const Reading value(settings_, flow, variable);
     if (plane.normal == "x") {
-      const Cubic x = value.cubic_at(plane.position);
+      const Cubic x = cubic_at(variable, plane.position);
       if (plane.aligned)
-        fill([&](Index j, Index k) { return value.centred_part_at(field, j, k, x); });
+        fill([&](Index j, Index k) { return value.centred_part_at(j, k, x); });
       else
-        fill([&](Index j, Index k) { return value.part_at(field, j, k, x); });
+        fill([&](Index j, Index k) { return value.part_at(j, k, x); });
     } else if (plane.aligned && plane.normal == "y") {
       const Cubic y = across_y(settings_.grid, variable, plane.position);
       fill([&](Index k, Index i) {
         return interpolated(y, [&](Index j) {
-          return (value.at(field, j, k, i) +
-                  value.at(field, j, k + value.upper_z(), i + value.upper_x())) /
-                 2;
+          return (value.at(j, k, i) + value.at(j, k + value.upper_z(), i + value.upper_x())) / 2;
         });
       });
     } else if (plane.aligned) {
@@ -116,20 +123,18 @@ void Readings::of_plane(const Flow& flow, const PlaneSettings& plane,
                                plane.position);
       fill([&](Index j, Index i) {
         return interpolated(z, [&](Index k) {
-          return (value.at(field, j, k, i) +
-                  value.at(field, j + value.upper_y(), k, i + value.upper_x())) /
-                 2;
+          return (value.at(j, k, i) + value.at(j + value.upper_y(), k, i + value.upper_x())) / 2;
         });
       });
     } else if (plane.normal == "y") {
       const Index j = cell_at_height(settings_.grid, plane.position);
       fill([&](Index k, Index i) {
-        return (value.at(field, j, k, i) + value.at(field, j + value.upper_y(), k, i)) / 2;
+        return (value.at(j, k, i) + value.at(j + value.upper_y(), k, i)) / 2;
       });
     } else {
       const Index k = cell_in_z(settings_.grid, plane.position);
       fill([&](Index j, Index i) {
-        return (value.at(field, j, k, i) + value.at(field, j, k + value.upper_z(), i)) / 2;
+        return (value.at(j, k, i) + value.at(j, k + value.upper_z(), i)) / 2;
       });
     }
   }
@@ -139,13 +144,12 @@ void Readings::of_probes(const Flow& flow, std::span<const RecordedProbe> probes
                          std::span<const Variable> variables, std::span<double> into) const {
   auto next = into.begin();
   for (const Variable variable : variables) {
-    const Reading value(*this, variable);
-    const SplitView& field = field_of(flow, variable);
+    const Reading value(settings_, flow, variable);
     for (const RecordedProbe& probe : probes) {
       const Index j = cell_at_height(settings_.grid, probe.y);
       const Index k = cell_in_z(settings_.grid, probe.z);
-      const Cubic x = value.cubic_at(probe.x);
-      *next++ = value.centred_part_at(field, j, k, x);
+      const Cubic x = cubic_at(variable, probe.x);
+      *next++ = value.centred_part_at(j, k, x);
     }
   }
 }

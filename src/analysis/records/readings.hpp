@@ -37,6 +37,8 @@ class Readings {
  private:
   class Reading;
 
+  Cubic cubic_at(Variable variable, double x) const;
+
   const Case& settings_;
   double moved_;
 };

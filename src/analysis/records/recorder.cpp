@@ -265,7 +265,7 @@ void Recorder::collect() {
 }
 
 double Recorder::pressure_part(const Flow& flow) {
-  if (!pressure_part_) pressure_part_ = pressure_mean_.own_part(flow.p);
+  if (!pressure_part_) pressure_part_ = pressure_mean_.own_part(flow);
   return *pressure_part_;
 }
 

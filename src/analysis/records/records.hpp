@@ -9,9 +9,10 @@
 //              lattice, has the two axes that LatticeReadings gives.
 //   "probes"   (variables record + variable, 0, probe), the probes in the order of their z
 //
-// u is in the walls' frame. Format 1 has no `plane`. Formats 1 and 2 depend on the layout: they
-// have "pressure_parts" (instant, rank, 0), which sum to the mean of p, and "probes_RANK" for the
-// probes of each `owner`.
+// u is in the walls' frame, and p at the velocity's time. Up to 0.5.0, p was that of up to half a
+// step before. Format 1 has no `plane`. Formats 1 and 2 depend on the layout: they have
+// "pressure_parts" (instant, rank, 0), which sum to the mean of p, and "probes_RANK" for the probes
+// of each `owner`.
 #pragma once
 
 #include <bit>

@@ -204,8 +204,7 @@ void Sampler::sample(const Flow& flow, double weight) {
 
 void Sampler::add_to_local_averages(const Flow& flow, const ScalarLevels& levels) {
   if (!pressure_sum_) return;
-  const double newer = pressure_mean_.own_part(flow.p);
-  std::array mean{newer + flow.p_weight * (newer - pressure_mean_.own_part(flow.p_before))};
+  std::array mean{pressure_mean_.own_part(flow)};
   pressure_sum_->start(mean);
   pressure_sum_->finish(mean);
   for (LocalSampler& local : locals_) local.add(flow, mean[0], levels, windows_, weight_);

@@ -9,6 +9,7 @@
 #include "files/export/field_arrays.hpp"
 #include "files/export/field_parts.hpp"
 #include "files/export/field_plan.hpp"
+#include "files/export/timely_pressure.hpp"
 #include "files/export/writers.hpp"
 #include "files/export/xdmf.hpp"
 
@@ -122,6 +123,7 @@ class FieldExport {
       : job_(job),
         save_(save),
         field_(save.header.field),
+        observed_(observed_in(save)),
         path_(path),
         part_(options.part),
         aligned_(options.aligned),
@@ -134,6 +136,7 @@ class FieldExport {
         facts_{kFileFormat, field_, save.header.scalars.at("simulation"), selection_.box,
                options.stride} {
     if (aligned_) facts_.push_back("aligned");
+    if (observed_.p_weight != 0) facts_.push_back(observed_.p_weight);
     if (is_single()) facts_.push_back("single");
     if (storage_ != hdf5::Storage::contiguous) facts_.push_back(static_cast<Index>(storage_));
     if (!has_all_variables()) facts_.push_back(names_of_variables());
@@ -291,7 +294,7 @@ class FieldExport {
                                    is_single()});
     Offsets added{};
     added[index_of(Variable::u)] = field_.frame_velocity;
-    added[index_of(Variable::p)] = -observed_in(save_).mean_pressure;
+    added[index_of(Variable::p)] = -observed_.mean_pressure;
     std::vector<Tile> tiles =
         tiles_of(regions, selection_, save_.blocks, field_.grid.ny(),
                  aligned_ ? std::vector{Variable::v, Variable::p} : variables_);
@@ -323,8 +326,9 @@ class FieldExport {
                 {variable, tile.region, tile.source, tile.places}, selection_,
                 added[index_of(variable)], file, targets[chosen - variables_.begin()]);
     };
-    if (!aligned_) return copy(*save_.arrays, tile.variable);
-    AlignedCells cells(*save_.arrays, field_, job_.settings(), tile.source);
+    TimelyPressure stored(*save_.arrays, observed_.p_weight);
+    if (!aligned_) return copy(stored, tile.variable);
+    AlignedCells cells(stored, field_, job_.settings(), tile.source);
     if (tile.variable == Variable::p) {
       for (const Variable variable : variables_) copy(cells, variable);
       for (Index array = std::ssize(variables_); array < std::ssize(arrays_); ++array)
@@ -358,6 +362,7 @@ class FieldExport {
   const JobResults& job_;
   const StoredDataset& save_;
   const FieldInfo& field_;
+  ObservedSummary observed_;
   Path path_;
   std::optional<Part> part_;
   bool aligned_;

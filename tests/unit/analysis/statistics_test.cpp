@@ -51,6 +51,9 @@ TEST_F(OneSample, MomentsAreThoseOfTheField) {
       return (v(j, k, i) + v(j, k, wrap(i - 1, grid.nx))) * (u(j, k, i) + u(j - 1, k, i)) / 4;
     });
   };
+  double mean_pressure = 0;
+  for (Index j = 0; j < settings.grid.ny(); ++j)
+    mean_pressure += plane_mean(plane(p, j)) * settings.grid.dy(j) / 2;
   for (Index j = 0; j < grid.ny(); ++j) {
     expect("u_mean", j, plane_mean(plane(u, j)) + settings.flow.frame_velocity);
     expect("uu", j, moment(plane(u, j), 2));
@@ -58,8 +61,7 @@ TEST_F(OneSample, MomentsAreThoseOfTheField) {
     expect("ww", j, moment(plane(w, j), 2));
     expect("uv", j, (uv(j) + uv(j + 1)) / 2);
     expect("moments/pp", j, moment(plane(p, j), 2));
-    expect("moments/p_mean", j,
-           plane_mean(plane(p, j)) - ObservedSummary::decoded(save.observers).mean_pressure);
+    expect("moments/p_mean", j, plane_mean(plane(p, j)) - mean_pressure);
     expect("skewness/u", j, moment(plane(u, j), 3) / std::pow(moment(plane(u, j), 2), 1.5));
     expect("flatness/p", j, moment(plane(p, j), 4) / std::pow(moment(plane(p, j), 2), 2));
   }
