@@ -12,6 +12,7 @@
 #include "case/precision.hpp"
 #include "case/scales.hpp"
 #include "case/snapshot_times.hpp"
+#include "case/start_frame.hpp"
 #include "case/terms/terms.hpp"
 #include "case/walls/conditions.hpp"
 
@@ -142,6 +143,22 @@ bool has_random_start(const Case& c) {
          std::ranges::any_of(c.scalars, [](const ScalarSettings& s) { return s.noise != 0; });
 }
 
+Key wall_velocity_key(const Effect& effect) {
+  using Settings = StartFrame;
+  const auto read = [](const Entry& entry, Case& c) {
+    const std::vector<Entry> parts =
+        entry.is_list() ? entry.tuple(2, "[0, 0], in x and z") : std::vector{entry};
+    c.initial.wall_velocity = parts[0].number(kFinite);
+    if (parts.size() > 1) c.own.edit<Settings>().wall_velocity_z = parts[1].number(kFinite);
+  };
+  return {"wall_velocity",
+          {SETTING(initial.wall_velocity),
+           since(kVersionOfDeclaredInputs, OWN_SETTING(initial, wall_velocity_z))},
+          read,
+          kFixed,
+          effect};
+}
+
 KeyTable initial_table() {
   const Effect random{has_random_start,
                       "on a file, a job, a scalar's noise, or a driven flow's \"turbulent\" or "
@@ -171,7 +188,7 @@ KeyTable initial_table() {
                   {"scale", PLAIN(initial.scale, number(kPositive)), kFixed, stored},
                   {"turn_round", PLAIN(initial.turn_round, boolean()), kFixed, converted},
                   {"path", PLAIN(initial.path, text(4096)), kFixed, file},
-                  {"wall_velocity", PLAIN(initial.wall_velocity, number(kFinite)), kFixed, file},
+                  wall_velocity_key(file),
                   {"field_time", PLAIN(initial.field_time, number(kNotNegative)), kFixed, file},
                   {"exact_zeros", PLAIN(initial.exact_zeros, boolean()), kFixed, file},
                   {"job", {SETTING(initial.job)}, read_job, kFixed, job},

@@ -1,5 +1,7 @@
 """A start field whose form leaves room for a wrong guess is read rightly, or refused."""
 
+import json
+
 import h5py
 import numpy as np
 import pytest
@@ -385,9 +387,7 @@ def test_a_field_in_a_moving_frame_is_refused(start, tmp_path, name, frame, flow
 
 
 @pytest.mark.parametrize("name, frame, cells", [
-    ("u", 0.0, 96), ("u", 0.008, 96), ("w", 0.008, 96),
-    pytest.param("u", 0.008, 24, marks=pytest.mark.xfail(
-        strict=True, reason="a sound profile on such cells misses its walls by more"))])
+    ("u", 0.0, 96), ("u", 0.008, 96), ("w", 0.008, 96), ("u", 0.008, 24), ("u", -0.1, 12)])
 def test_a_field_in_a_slow_frame_is_refused(start, tmp_path, name, frame, cells):
     tables = {"grid": {**GRID, "cells": [16, cells, 16], "stretch": 2.0},
               "flow": {"viscosity": 4e-4, "pressure_gradient": 4e-3}}
@@ -399,7 +399,70 @@ def test_a_field_in_a_slow_frame_is_refused(start, tmp_path, name, frame, cells)
     assert not frame or f"the mean of {name} misses the walls' velocity" in said
 
 
-@pytest.mark.parametrize("seed, frame", [(12, 0.0), (24, 0.0), (12, 0.3)])
+@pytest.mark.parametrize("frame, told", [([0.3, 0], -0.3), ([0.3, -0.1], [-0.3, 0.1])])
+@pytest.mark.parametrize("scale", [None, 0.5])
+def test_a_field_on_coarse_cells_is_taken_once_the_case_gives_its_frame(
+        start, tmp_path, frame, told, scale):
+    tables = {"grid": GRID, "flow": {"viscosity": 4e-4, "pressure_gradient": 4e-3}}
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
+                         time={"steps": 20})
+    units = {"scale": scale} if scale else {}
+    write_field(tmp_path / "start", {
+        name: before[name] / (scale or 1) - speed
+        for name, speed in (("u", frame[0]), ("v", 0), ("w", frame[1]))})
+    assert "Set initial.wall_velocity" in start(2, **tables, initial=units)
+    after = start(**tables, initial={"wall_velocity": told, **units})
+    assert max(np.abs(after[name] - before[name]).max() for name in "uw") < 1e-4
+    assert "moved to the new walls' frame" in after["said"]
+
+
+def test_a_flow_rate_settles_a_frame_only_on_the_fields_own_heights(start, tmp_path):
+    tables = {"grid": {**GRID, "cells": [16, 12, 16]}, "flow": {"re_bulk": 2500}}
+    before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
+                         time={"steps": 2})
+    field = {name: before[name] for name in ("u", "v", "w", "x", "y_face", "z")}
+    write_field(tmp_path / "start", field | {"u": field["u"] - 0.2})
+    assert "Set initial.wall_velocity" in start(2, grid=GRID, flow=tables["flow"])
+    assert "0.2 is added to u, to meet the flow rate" in start(**tables)["said"]
+
+
+def test_a_field_with_its_own_case_takes_no_wall_velocity(start, tmp_path):
+    final_field(tmp_path / "parent", grid=GRID, time={"steps": 1})
+    assert "wall_velocity has no effect" in start(
+        2, path="parent/final.h5", grid=GRID, initial={"wall_velocity": 0})
+
+
+@pytest.mark.parametrize("planes, blowing", [(np.s_[:], 0.2), (np.s_[:], -0.002), (-1, 0.01)])
+def test_a_mean_flow_through_a_wall_is_refused(turbulent, start, tmp_path, planes, blowing):
+    field = arrays(turbulent)
+    field["v"][planes] += blowing
+    write_field(tmp_path / "start", field)
+    assert f"v has a mean of {blowing} on a wall" in start(2)
+
+
+def with_more_v(planes, values):
+    def change(field):
+        field["v"][planes] += values
+        return field
+    return change
+
+
+@pytest.mark.parametrize("change, told", [
+    (lambda field: field | {"p": field["u"]}, None),
+    (with_more_v(-1, 0.1 * np.sin(np.arange(16) * np.pi / 8)), "v on the walls, of 0.071"),
+    (with_more_v(np.s_[:], 0.01 * np.random.default_rng(0).random((25, 16, 16))), "v on the walls"),
+    (with_more_v(np.s_[1:-1], 0.02), "any mean of v are removed, which changes it by about 0.02"),
+    (smoothed, "ts divergence and any mean of v are removed"),
+    (lambda field: field | {"salt": field["theta"]}, "has no scalar for its salt")])
+def test_what_a_job_cannot_keep_of_its_start_is_told_and_recorded(
+        turbulent, start, tmp_path, change, told):
+    write_field(tmp_path / "start", change(arrays(turbulent)))
+    said = start()["said"]
+    changes = json.loads((tmp_path / "out/summary.json").read_text())["conversion"]["changes"]
+    assert told in said and told in str(changes) if told else changes == []
+
+
+@pytest.mark.parametrize("seed, frame", [(12, 0.0), (24, 0.0), (12, 0.3), (12, 0.02)])
 def test_white_noise_is_no_moving_frame_and_hides_none(start, tmp_path, seed, frame):
     faces = np.tanh(2.0 * np.linspace(-1, 1, 65)) / np.tanh(2.0)
     mean = 1.5 * (1 - ((faces[1:] + faces[:-1]) / 2)**2)
@@ -412,9 +475,7 @@ def test_white_noise_is_no_moving_frame_and_hides_none(start, tmp_path, seed, fr
 
 
 @pytest.mark.parametrize("cells, frame, tiles", [
-    (1, 0.0, 1), (2, 0.0, 1), (4, 0.0, 1), (2, 0.2, 1),
-    pytest.param(2, 0.0, 4, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="its patches are all alike"))])
+    (1, 0.0, 1), (2, 0.0, 1), (4, 0.0, 1), (2, 0.2, 1), (2, 0.0, 4), (8, 0.0, 1), (2, 0.05, 1)])
 def test_smooth_noise_is_no_moving_frame_and_hides_none(start, tmp_path, cells, frame, tiles):
     faces = np.tanh(2.0 * np.linspace(-1, 1, 65)) / np.tanh(2.0)
     mean = 1.5 * (1 - ((faces[1:] + faces[:-1]) / 2)**2)

@@ -45,9 +45,15 @@ std::string& StartFiles::upload(const CaseInput& input) {
 }
 
 void StartFiles::check(const CaseInput& input) {
-  bool& is_checked = known_[key_of(input)].is_checked;
-  if (!is_checked) open(input).check_values();
-  is_checked = true;
+  auto& changes = known_[key_of(input)].changes;
+  if (!changes) changes = open(input).check_values();
+}
+
+StartReport StartFiles::report(const CaseInput& input) {
+  StartReport report = open(input).report;
+  if (const auto& changes = known_[key_of(input)].changes)
+    report.changes.insert(report.changes.end(), changes->begin(), changes->end());
+  return report;
 }
 
 }  // namespace millrace::inline cli

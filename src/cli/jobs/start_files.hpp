@@ -15,6 +15,8 @@ class StartFiles {
   // Valid until another field is opened. Reads no values.
   const StartField& open(const CaseInput& input);
   void check(const CaseInput& input);
+  // With what the values show, once they are checked.
+  StartReport report(const CaseInput& input);
   // Of the field's grid and values, all of which it reads. Nothing if the file has gone.
   std::optional<std::string> sum(const CaseInput& input);
   // The id of the upload of a field with that sum, for the caller to keep up to date; empty at
@@ -23,7 +25,7 @@ class StartFiles {
 
  private:
   struct Known {
-    bool is_checked = false;
+    std::optional<std::vector<std::string>> changes;  // that its check found, once it has passed
     std::optional<std::string> sum;
   };
   static std::string key_of(const CaseInput& input);

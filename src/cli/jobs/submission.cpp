@@ -13,6 +13,7 @@
 #include "cli/jobs/foreseen_start.hpp"
 #include "cli/text.hpp"
 #include "cluster/client/upload.hpp"
+#include "files/import/lost_parts.hpp"
 #include "files/import/start_checks.hpp"
 
 namespace millrace::inline cli {
@@ -56,6 +57,12 @@ void check_parent(const Case& parent, const Case& settings) {
   const InitialSettings& initial = settings.initial;
   for (const ScalarSettings& scalar : settings.scalars)
     if (!stored_name_of(scalar, settings, scalar_names(parent))) remark_absent(scalar);
+  std::vector<std::string> unused = scalar_names(parent);
+  for (const ScalarSettings& scalar : settings.scalars)
+    if (const auto name = stored_name_of(scalar, settings, scalar_names(parent)))
+      std::erase(unused, *name);
+  for (const std::string& sentence : unused_arrays(unused))
+    remark(fmt::format("The start: {}", text_of({.changes = {sentence}})));
   if (!initial.scale) return;
   try {
     require_right_units(parent.flow.expected_bulk_velocity, settings);
@@ -127,7 +134,7 @@ bool Submitter::try_out(const CaseInput& input, const std::string& request_id, I
   }
   if (input.settings.initial.kind != StartKind::file) return true;
   if (!part_) files_.check(input);
-  tell(files_.open(input).report);
+  tell(files_.report(input));
   for (const ScalarSettings& scalar : input.settings.scalars)
     if (std::ranges::count(files_.open(input).scalars, scalar.array_name()) == 0)
       remark_absent(scalar);
@@ -166,7 +173,7 @@ std::string Submitter::send_with_shared_save(const JobId& parent, Json request, 
 std::string Submitter::send_with_field(const CaseInput& input, Json request) {
   std::string unshared;
   std::string& upload = is_sweep_ ? files_.upload(input) : unshared;
-  request["conversion"] = files_.open(input).report;
+  request["conversion"] = files_.report(input);
   try {
     request["upload"] = upload;
     if (!upload.empty()) return send(request);
@@ -176,7 +183,11 @@ std::string Submitter::send_with_field(const CaseInput& input, Json request) {
   UploadOptions options{
       part_ ? fingerprint_of_parts(input, request.at("request_id")) : start_fingerprint(input),
       part_};
-  options.check = [&] { files_.check(input); };
+  options.check = [&] {
+    files_.check(input);
+    tell(files_.report(input));
+    request["conversion"] = files_.report(input);
+  };
   const Uploaded sent = upload_field(client_, files_.open(input), options);
   if (!sent.missing_parts.empty()) {
     remark(fmt::format("The field waits for its other parts: {}",

@@ -9,12 +9,14 @@
 #include "case/drives.hpp"
 #include "case/pulsed_bulk.hpp"
 #include "case/scales.hpp"
+#include "case/start_frame.hpp"
 
 namespace millrace::inline files {
 namespace {
 
 // All are shares of the flow's speed.
-constexpr double kLargestMiss = 0.02, kLeastMiss = 1e-3, kExact = 1e-4, kFaintestCrossFlow = 0.01;
+constexpr double kLargestMiss = 0.02, kSlightMiss = 5e-3, kLeastMiss = 1e-3, kExact = 1e-4,
+                 kFaintestCrossFlow = 0.01;
 
 // On fine cells a parabola misses the wall by less than polynomials of other degrees differ from
 // it.
@@ -177,6 +179,69 @@ double unresolved_swing(const Grid& grid, const Case& settings) {
   return kPeakOverBulk * std::min(depths, 1.0) * std::abs(swing_of_bulk(settings, 0)[0]);
 }
 
+// Whether the mean profile is a parabola that meets the walls, but for a scatter that the field's
+// noise explains. A fit to all the planes is far less moved by that than the nearest three are.
+bool is_noisy_parabola(const Grid& grid, const MeanOfPlane& mean, int axis, double walls,
+                       double noise, double tolerance, const Case& settings) {
+  Eigen::MatrixXd shapes(grid.ny(), settings.walls.open ? 2 : 3);
+  Eigen::VectorXd slips(grid.ny());
+  for (Index j = 0; j < grid.ny(); ++j) {
+    const double y = grid.y(j);
+    shapes.row(j) = Eigen::RowVector3d(1, 1 - y * y, y).head(shapes.cols());
+    slips[j] = mean(j)[axis] - walls;
+  }
+  const Eigen::VectorXd fit =
+      (shapes.transpose() * shapes).ldlt().solve(shapes.transpose() * slips);
+  const double scatter = std::sqrt((slips - shapes * fit).array().square().mean());
+  return scatter <= std::min(2 * noise, 3 * tolerance) &&
+         std::abs(fit[0]) <= std::clamp(scatter, tolerance * kSlightMiss / kLargestMiss, tolerance);
+}
+
+// A frame moves the whole profile. So noise has made a miss of its own size that the bulk velocity
+// does not share. That is known along z, and under a flow rate.
+bool spares_bulk(const Grid& grid, const MeanOfPlane& mean, int axis, double offset, double noise,
+                 double tolerance, const Case& settings) {
+  constexpr double kMeanOverNoise = 4;  // very smooth noise is mostly in a plane's mean
+  const std::optional<double> expected =
+      axis == 0 ? settings.flow.bulk_velocity : mean_wall_velocity(settings)[1];
+  if (!expected || std::abs(offset) > kMeanOverNoise * noise) return false;
+  double excess = -*expected / settings.initial.scale.value_or(1);
+  for (Index j = 0; j < grid.ny(); ++j) excess += mean(j)[axis] * grid.dy(j) / height_of(grid);
+  return std::abs(excess) <= std::min(std::abs(offset) / 2, tolerance);
+}
+
+// `slip` is past the walls, in the planes that lie n from them. On coarse cells a sound profile
+// stops short of its walls, so this also fails for fields that are in no frame.
+bool leads_to_walls(const Grid& grid, const auto& slip, double speed) {
+  const double by_parabola = led_to_wall(grid, 3, false, slip);
+  const double by_cubic = led_to_wall(grid, 4, false, slip);
+  // One that was interpolated or written by hand may stop a little short, but does not run past.
+  const double rise = slip(1) - slip(0);
+  const bool runs_past = sure_slip(grid, slip) * rise < 0;
+  const bool stops_short = by_parabola * rise > by_parabola * by_parabola;
+  const double allowed = speed * (runs_past ? kLeastMiss : (stops_short ? 2 : 1) * kSlightMiss);
+  return std::abs(by_parabola) <= allowed && std::abs(by_cubic) <= 2 * allowed;
+}
+
+// A coarse profile stops short of its wall. Only an Ekman layer or a braked flow runs past it, and
+// it takes fine cells to tell the latter from a frame.
+bool surely_misses_in_x(const Grid& grid, const auto& slip, double offset, const ShownWalls& shown,
+                        const Case& settings) {
+  const bool runs_past =
+      settings.flow.rotation[1] == 0 && offset * slip(0) > 0 && slip(0) * (slip(1) - slip(0)) < 0;
+  const bool stops_short = std::abs(offset) > shown.miss &&
+                           (grid.ny() < 3 || !steepens_to_wall(grid, {slip(0), slip(1), slip(2)}));
+  return shown.is_sure && (runs_past || stops_short) &&
+         settings.initial.scale.value_or(1) * std::abs(offset) > unresolved_swing(grid, settings);
+}
+
+bool surely_misses_in_z(const Grid& grid, const auto& slip, const Case& settings) {
+  // Even a log law rises by more than this from its first cell to its second.
+  constexpr double kLevel = 0.1;
+  return settings.flow.rotation[1] == 0 && !settings.walls.oscillation &&
+         (std::abs(slip(1) - slip(0)) < kLevel * std::abs(slip(0)) || sure_slip(grid, slip) != 0);
+}
+
 }  // namespace
 
 Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> in_input,
@@ -218,55 +283,36 @@ Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> 
 }
 
 void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, InPlane noise,
-                            const Case& settings) {
-  constexpr double kMissOverNoise = 10;  // very smooth noise shows only half of its error
+                            std::array<bool, 2> is_settled, const Case& settings) {
   if (settings.initial.scale == 1.0 || settings.flow.viscosity == 0) return;
   const double scale = settings.initial.scale.value_or(1);
-  const ShownWalls along_x = shown_walls(grid, mean, settings);
-  const auto refuse_if = [&](bool is_shown, int axis, double offset, double least = kLargestMiss) {
-    if (is_shown && std::abs(offset) > along_x.tolerance * (least / kLargestMiss) &&
-        std::abs(offset) > kMissOverNoise * noise.at(axis) &&
-        std::abs(offset) <= kFastestFrame * range_of(grid, mean) &&
-        !predates_sliding(grid, mean, axis, offset, settings))
-      fail(
-          "the mean of {0} misses the walls' velocity by {1:.3g}, so it may be in a moving frame. "
-          "Add the frame's velocity to {0}; if it is meant, set initial.scale = 1",
-          "uw"[axis], offset);
-  };
-  const auto slip = [&](Index n, int axis) {
-    return mean_of_both(grid, mean, n, axis, settings) - mean_wall_velocity(settings)[axis] / scale;
-  };
-  const double offset = along_x.velocity - mean_wall_velocity(settings)[0] / scale;
-  // A coarse profile stops short of its wall. Only an Ekman layer or a braked flow runs past it,
-  // and it takes fine cells to tell the latter from a frame.
-  const bool is_unturned = settings.flow.rotation[1] == 0;
-  const bool runs_past = along_x.is_sure && is_unturned && offset * slip(0, 0) > 0 &&
-                         slip(0, 0) * (slip(1, 0) - slip(0, 0)) < 0;
-  const bool stops_short =
-      along_x.is_sure && std::abs(offset) > along_x.miss &&
-      (grid.ny() < 3 || !steepens_to_wall(grid, {slip(0, 0), slip(1, 0), slip(2, 0)}));
-  refuse_if(!settings.initial.wall_velocity && (runs_past || stops_short) &&
-                scale * std::abs(offset) > unresolved_swing(grid, settings),
-            0, offset);
-  // Even a log law rises by more than this from its first cell to its second.
-  constexpr double kLevel = 0.1;
-  refuse_if(is_unturned && !settings.walls.oscillation &&
-                std::abs(slip(1, 1) - slip(0, 1)) < kLevel * std::abs(slip(0, 1)),
-            1, slip(0, 1));
-  // Fine cells show slow frames too. Along x, a flow rate makes up for one, and a field that was
-  // interpolated to those cells may stop a little short.
-  if (!along_x.is_sure || !is_unturned || drives_of(settings).pulsation) return;
-  const double in_x = sure_slip(grid, [&](Index n) { return slip(n, 0); });
-  refuse_if(!settings.flow.bulk_velocity && !settings.initial.wall_velocity &&
-                in_x * (slip(1, 0) - slip(0, 0)) < 0,
-            0, in_x, kLeastMiss);
-  // A profile that was written by hand may stop a little short of its walls. It does not run past
-  // them, and a frame with no flow along z moves all of it alike.
-  const double in_z = sure_slip(grid, [&](Index n) { return slip(n, 1); });
-  double own_flow = -in_z;
-  for (Index j = 0; j < grid.ny(); ++j) own_flow += slip(j, 1) * grid.dy(j) / height_of(grid);
-  const bool may_stop_short = own_flow * in_z >= in_z * in_z;
-  refuse_if(!settings.walls.oscillation, 1, in_z, may_stop_short ? kLargestMiss : kLeastMiss);
+  const ShownWalls shown = shown_walls(grid, mean, settings);
+  for (const int axis : {0, 1}) {
+    if (given_wall_velocity(settings).at(axis)) continue;
+    const double walls = mean_wall_velocity(settings)[axis] / scale;
+    const auto slip = [&](Index n) { return mean_of_both(grid, mean, n, axis, settings) - walls; };
+    const double offset = led_to_wall(grid, 3, false, slip);
+    // Oscillating walls may be in any phase, but their layer does not reach the middle.
+    const bool is_swung =
+        axis == 1 && settings.walls.oscillation && std::abs(slip(grid.ny() / 2)) <= shown.tolerance;
+    if (leads_to_walls(grid, slip, shown.tolerance / kLargestMiss) || is_swung ||
+        std::abs(offset) > kFastestFrame * range_of(grid, mean) ||
+        predates_sliding(grid, mean, axis, offset, settings) ||
+        spares_bulk(grid, mean, axis, offset, noise.at(axis), shown.tolerance, settings) ||
+        is_noisy_parabola(grid, mean, axis, walls, noise.at(axis), shown.tolerance, settings))
+      continue;
+    const bool is_sure = std::abs(offset) > std::max(shown.tolerance, 2 * noise.at(axis)) &&
+                         (axis == 0 ? surely_misses_in_x(grid, slip, offset, shown, settings)
+                                    : surely_misses_in_z(grid, slip, settings));
+    // A wall_velocity along x alone says that there is none along z.
+    if ((is_settled.at(axis) || settings.initial.wall_velocity) && !is_sure) continue;
+    fail(
+        "the mean of {} misses the walls' velocity by {:.3g}, so it may be in a moving frame{}. "
+        "Set "
+        "initial.wall_velocity to the mean [u, w] of the walls in the file, which is [0, 0] if "
+        "they were at rest",
+        "uw"[axis], offset, is_sure ? "" : ", or its cells may not resolve the walls");
+  }
 }
 
 // A field's veer is no guide to its hand: a young flow, or one on coarse cells, veers either way.

@@ -22,10 +22,11 @@ struct Frame {
 Frame frame_of(const Grid& grid, const MeanOfPlane& mean, std::optional<double> in_input,
                const Case& settings);
 
-// For any program's field, once a known frame is taken out. Throws if it still shows one, along x
-// or z. `noise` is the standard error of the means at a wall.
+// For any program's field, once a known frame is taken out. Along x and z, throws unless
+// initial.wall_velocity is given or the mean profile meets the walls. Where the files have settled
+// the frame, it throws only if the profile surely misses them. `noise` is as in Survey.
 void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, InPlane noise,
-                            const Case& settings);
+                            std::array<bool, 2> is_settled, const Case& settings);
 
 // Whether the field and its mirror image are different starts for the case.
 bool has_a_hand(const Grid& grid, const MeanOfPlane& mean, const Case& settings);

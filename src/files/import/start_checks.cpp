@@ -261,14 +261,16 @@ void require_flow_along_drive(const Survey& survey, const Grid& grid, const Case
       !is_buoyant(settings))
     fail(
         "the mean of u is {:.3g} in its lowest cells but its bulk velocity is {:.3g}, so it may be "
-        "in a moving frame. Bring it to the walls' frame; if it is meant, set initial.scale = 1",
+        "in a moving frame. Set initial.wall_velocity to the walls' u in the file; if it is "
+        "meant, set initial.scale = 1",
         scale * survey.mean_u.front(), scale * survey.bulk_velocity);
 }
 
 void require_fit_to_walls_and_wind(const Survey& survey, const Case& settings) {
   const FlowSettings& flow = settings.flow;
   const double scale = settings.initial.scale.value_or(1);
-  if (const double sliding = sliding_velocity(settings)[0]; sliding != 0) {
+  if (const double sliding = sliding_velocity(settings)[0];
+      sliding != 0 && !settings.initial.wall_velocity) {
     const double below = scale * survey.mean_u.front() - settings.walls.bottom_velocity[0];
     const double above = scale * survey.mean_u.back() - settings.walls.top_velocity[0];
     // On coarse cells, a flow through the channel carries both along too.
@@ -280,7 +282,8 @@ void require_fit_to_walls_and_wind(const Survey& survey, const Case& settings) {
         std::abs(below + above) > 0.6 * std::abs(sliding))
       fail(
           "the mean of u is {:.3g} beside the lower wall and {:.3g} beside the upper, which move "
-          "at {:g} and {:g}, so it is in another frame; subtract {:.3g} from u",
+          "at {:g} and {:g}, so it is in another frame; subtract {:.3g} from u, or set "
+          "initial.wall_velocity",
           scale * survey.mean_u.front(), scale * survey.mean_u.back(),
           settings.walls.bottom_velocity[0], settings.walls.top_velocity[0],
           (below + above) / 2 / scale);

@@ -10,6 +10,7 @@
 #include "files/import/cans_evidence.hpp"
 #include "files/import/filled_ground.hpp"
 #include "files/import/hdf5_variable.hpp"
+#include "files/import/lost_parts.hpp"
 #include "files/import/start_checks.hpp"
 #include "files/import/start_formats.hpp"
 #include "files/import/stored_values.hpp"
@@ -68,7 +69,7 @@ class CheckedField : public ArraySource {
 
   const Grid& grid() const { return converted_.grid(); }
 
-  void check_values() {
+  std::vector<std::string> check_values() {
     try {
       found_.arrays->require_whole();
       require_no_repeated_cells(found_.grid, stored_);
@@ -77,10 +78,16 @@ class CheckedField : public ArraySource {
           require_whole_scalar(found_.grid, stored_, scalar, may_be_unwritten(scalar.array_name()));
       FilledGround stored(stored_, found_.grid, found_.relief);
       FilledGround converted(*this, found_.grid, found_.relief);
+      const FlowThroughWall lower = flow_through_wall(found_.grid, *found_.arrays, 0);
       Survey survey = survey_of(found_.grid, converted);
+      const FlowThroughWall upper =
+          flow_through_wall(found_.grid, *found_.arrays, found_.grid.ny());
       if (!may_be_unwritten("u")) survey.empty_share = 0;
       if (!found_.knows_its_case) require_flow_along_drive(survey, found_.grid, settings_);
       require_plausible(survey, settings_, found_.conversion.factor);
+      const double factor = std::abs(found_.conversion.factor);
+      for (const FlowThroughWall wall : {lower, upper})
+        require_no_blowing(wall, survey.rms_speed / factor);
       if (may_be_unwritten("u") || may_be_unwritten("v") || may_be_unwritten("w"))
         require_whole_velocity(found_.grid, stored);
       require_staggering(survey, found_.states_centres);
@@ -88,13 +95,18 @@ class CheckedField : public ArraySource {
         require_fit_to_walls_and_wind(survey, settings_);
         if (found_.grid.y_faces.back() == 0) require_lid(survey, settings_);
         const auto mean = [&](Index j) { return InPlane{survey.mean_u[j], survey.mean_w[j]}; };
-        require_frame_of_walls(found_.grid, mean, survey.noise_of_means, settings_);
+        const auto [in_x, in_z] = found_.has_settled_frame;
+        require_frame_of_walls(found_.grid, mean, survey.noise_at_wall,
+                               {in_x || flow_rate_settles_frame(survey), in_z}, settings_);
       }
       for (const ScalarSettings& scalar : settings_.scalars)
         if (std::ranges::count(found_.scalars, scalar.array_name()) > 0)
           require_range(scalar);
         else
           require_working_buoyancy(settings_, scalar);
+      const double through_walls =
+          std::max(std::hypot(lower.mean, lower.rms), std::hypot(upper.mean, upper.rms));
+      return lost_parts(survey, factor * through_walls, settings_);
     } catch (const BadInput&) {
       throw;
     } catch (const std::runtime_error& error) {
@@ -105,6 +117,16 @@ class CheckedField : public ArraySource {
   void read(std::string_view name, const View& into) override { converted_.read(name, into); }
 
  private:
+  // It sets the mean of u in any frame. But an interpolation in y ties u to the walls first, so a
+  // field that needs one must have that rate already.
+  bool flow_rate_settles_frame(const Survey& survey) const {
+    constexpr double kSameRate = 5e-3;
+    const auto& rate = settings_.flow.bulk_velocity;
+    const double bulk = settings_.initial.scale.value_or(1) * survey.bulk_velocity;
+    return rate && (found_.grid.y_faces == settings_.grid.y_faces ||
+                    std::abs(bulk - *rate) <= kSameRate * std::abs(*rate));
+  }
+
   // Whether zeros in that array could be a part that its writer left out.
   bool may_be_unwritten(std::string_view name) const {
     return !settings_.initial.exact_zeros && found_.arrays->fills_with_zeros(name);
@@ -188,7 +210,7 @@ StartField open_start_field(const Path& path, const Case& settings) {
     StartReport report = report_on(found.conversion, found.grid, settings);
     report.changes.insert(report.changes.begin(), found.changes.begin(), found.changes.end());
     report.is_converted = report.is_converted || found.has_left_its_frame;
-    return {field->grid(), field,  [field] { field->check_values(); },
+    return {field->grid(), field,  [field] { return field->check_values(); },
             found.scalars, report, found.arrays->heights_at_once()};
   } catch (const std::runtime_error& error) {
     refuse(path, error);

@@ -15,8 +15,9 @@ struct StartField {
   // "u", "v" (without the upper wall) and "w" over grid.cells(), in the walls' frame and before
   // initial.scale. A read throws BadInput if it meets a value that is missing or not finite.
   std::shared_ptr<ArraySource> arrays;
-  // Reads the values, and throws BadInput if they cannot be a flow of the case.
-  std::function<void()> check_values;
+  // Reads the values, and throws BadInput if they cannot be a flow of the case. Gives the further
+  // changes for `report` that only they show.
+  std::function<std::vector<std::string>()> check_values;
   // The names by which `arrays` also gives those of the case's scalars that the file holds.
   std::vector<std::string> scalars;
   StartReport report;

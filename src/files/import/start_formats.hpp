@@ -27,10 +27,11 @@ struct FoundField {
   std::vector<std::string> scalars;  // the arrays of those of the case's that it holds
   Conversion conversion;
   bool knows_its_case = false;  // so that the conversion brings it to the right units and frame
-  std::vector<std::string> changes;  // that `arrays` has made, as in StartReport
-  bool has_left_its_frame = false;   // which is one of those
-  bool states_centres = false;       // its coordinates put u or w at the cells' centres
-  Relief relief{};                   // the solid ground of its own case
+  std::vector<std::string> changes;         // that `arrays` has made, as in StartReport
+  bool has_left_its_frame = false;          // which is one of those
+  std::array<bool, 2> has_settled_frame{};  // along x and z, by what its files say or show
+  bool states_centres = false;              // its coordinates put u or w at the cells' centres
+  Relief relief{};                          // the solid ground of its own case
 };
 
 // Each throws the cause, in words that follow the file's name.

@@ -5,16 +5,20 @@
 
 #include "base/error.hpp"
 #include "case/scales.hpp"
+#include "case/start_frame.hpp"
 #include "files/import/cans_arrays.hpp"
 #include "files/import/cans_evidence.hpp"
 #include "files/import/cans_grid.hpp"
 #include "files/import/cans_input.hpp"
+#include "files/import/lost_parts.hpp"
 #include "files/import/start_formats.hpp"
 
 namespace millrace::inline files {
 namespace {
 
 constexpr Index kMostValuesCompared = Index{1} << 20;
+
+std::string name_of_scalar(Index number) { return fmt::format("s_{:03}", number); }
 
 class CansRestart : public StoredVelocity {
  public:
@@ -29,7 +33,7 @@ class CansRestart : public StoredVelocity {
     open("w", "v");
     open("v", "w");
     for (Index number = 1; const ScalarSettings& scalar : settings.scalars) {
-      const std::string array = fmt::format("s_{:03}", number++);
+      const std::string array = name_of_scalar(number++);
       if (!std::filesystem::exists(checkpoint_.file_of(array))) continue;
       open(scalar.array_name(), array);
       scalars_.push_back(scalar.array_name());
@@ -45,7 +49,9 @@ class CansRestart : public StoredVelocity {
     };
     const Path& folder = checkpoint_.folder;
     const StatedWalls walls = stated_walls(folder, stored_.grid);
-    walls_along_y_ = walls.v.value_or(0);
+    const std::optional<double> given_along_y = given_wall_velocity(settings)[1];
+    walls_along_y_ = given_along_y.value_or(walls.v.value_or(0));
+    has_settled_frame_ = {walls.u || !settings.flow.bulk_velocity, walls.v.has_value()};
     const Frame frame = frame_of(grid_, mean, walls.u, settings);
     const std::optional<bool> mirror = stated_mirror(folder);
     if (!mirror && has_a_hand(grid_, mean, settings))
@@ -55,7 +61,7 @@ class CansRestart : public StoredVelocity {
           "take it as CaNS's -y, which keeps the sense of a rotation about the walls' normal");
     is_mirrored_ = mirror.value_or(false);
     frame_ = frame.velocity;
-    if (walls_along_y_ != 0)
+    if (walls_along_y_ != 0 || given_along_y)
       walls_along_z_ = mean_wall_velocity(settings)[1] / settings.initial.scale.value_or(1);
     const Part& u = parts_.at("u");
     std::vector<std::string> changes{
@@ -69,10 +75,16 @@ class CansRestart : public StoredVelocity {
     if (added_to_w() != 0)
       changes.push_back(
           fmt::format("Its walls moved along CaNS's y, so {:.4g} is added to w", added_to_w()));
+    std::vector<std::string> unused;
+    for (Index number = std::ssize(settings.scalars) + 1;
+         std::filesystem::exists(checkpoint_.file_of(name_of_scalar(number))); ++number)
+      unused.push_back(checkpoint_.file_of(name_of_scalar(number)).filename());
+    std::ranges::move(unused_arrays(unused), std::back_inserter(changes));
     return changes;
   }
 
   bool has_left_its_frame() const { return frame_ != 0 || added_to_w() != 0; }
+  std::array<bool, 2> has_settled_frame() const { return has_settled_frame_; }
   const Grid& grid() const { return grid_; }
   const std::vector<std::string>& scalars() const { return scalars_; }
 
@@ -172,6 +184,7 @@ class CansRestart : public StoredVelocity {
   double frame_ = 0;
   double walls_along_y_ = 0;  // their mean velocity in CaNS
   double walls_along_z_ = 0;  // and in the case, if that is not 0
+  std::array<bool, 2> has_settled_frame_{};
   bool is_mirrored_ = false;
 };
 
@@ -185,7 +198,8 @@ FoundField open_cans_restart(const CansCheckpoint& checkpoint, const Case& setti
           .arrays = restart,
           .scalars = restart->scalars(),
           .changes = restart->adapt_to(settings),
-          .has_left_its_frame = restart->has_left_its_frame()};
+          .has_left_its_frame = restart->has_left_its_frame(),
+          .has_settled_frame = restart->has_settled_frame()};
 }
 
 }  // namespace millrace::inline files

@@ -12,9 +12,12 @@
 #include "case/drives.hpp"
 #include "case/reached_flow.hpp"
 #include "case/relief.hpp"
+#include "case/scales.hpp"
+#include "case/start_frame.hpp"
 #include "case/terms/traits.hpp"
 #include "files/export/writers.hpp"
 #include "files/import/coordinates.hpp"
+#include "files/import/lost_parts.hpp"
 #include "files/import/start_formats.hpp"
 #include "files/import/stored_component.hpp"
 
@@ -91,6 +94,13 @@ class FieldFile : public StoredVelocity {
       found.push_back(scalar.array_name());
     }
     return found;
+  }
+
+  // Of the arrays that might be scalars, but are none of those.
+  std::vector<std::string> names_of_unused() const {
+    std::vector<std::string> names = names_for({});
+    for (const auto& [array, stored] : scalars_) std::erase(names, stored.variable().name());
+    return names;
   }
 
   void read(std::string_view name, const View& into) override {
@@ -195,6 +205,11 @@ class FieldFile : public StoredVelocity {
     if (!settings.initial.scale)
       conversion.factor =
           velocity_factor(file_.number("expected_bulk_velocity").value_or(0), settings);
+    for (const int axis : {0, 1})
+      if (const auto given = given_wall_velocity(settings).at(axis))
+        conversion.uniform.at(axis) =
+            mean_wall_velocity(settings)[axis] / settings.initial.scale.value_or(1) -
+            conversion.factor * *given;
     return conversion;
   }
 
@@ -347,17 +362,19 @@ class FieldFile : public StoredVelocity {
 }  // namespace
 
 FoundField open_field_file(const Path& path, const Case& settings) {
-  if (settings.initial.wall_velocity)
-    fail("initial.wall_velocity has an effect only on a checkpoint of CaNS; remove it");
   const auto file = std::make_shared<FieldFile>(path);
   file->require_known_axes(settings);
   const std::optional<Case> parent = file->parent();
+  if (parent && settings.initial.wall_velocity)
+    fail("it carries its own case, so initial.wall_velocity has no effect; remove it");
   const Grid grid = file->grid(settings.grid);
   std::vector<std::string> remarks;
   const Conversion conversion = file->conversion(grid, parent, settings, remarks);
+  const std::vector<std::string> scalars = file->find_scalars(settings);
+  std::ranges::move(unused_arrays(file->names_of_unused()), std::back_inserter(remarks));
   return {.grid = grid,
           .arrays = file,
-          .scalars = file->find_scalars(settings),
+          .scalars = scalars,
           .conversion = conversion,
           .knows_its_case = parent.has_value(),
           .changes = remarks,

@@ -118,12 +118,8 @@ double weight_at_wall(const Grid& grid, Index j) {
                          [&](Index n) { return grid.y(n); });
 }
 
-// From the scatter of a few large patches, since noise may be smooth over many cells.
-double noise_of_mean(const Plane& values) {
-  constexpr Index kPatches = 4;  // along each axis
-  const Plane means =
-      patch_means(values, std::min(values.rows(), kPatches), std::min(values.cols(), kPatches));
-  return std::sqrt((means - means.mean()).square().mean() / static_cast<double>(means.size()));
+double rms_about_mean(const Plane& values) {
+  return std::sqrt((values - values.mean()).square().mean());
 }
 
 // Those along x that have fluid, in all of which it is 0.
@@ -208,7 +204,7 @@ Survey survey_of(const Grid& grid, ArraySource& velocity) {
     exchanged_energy += weight * sum_of(layer.divergence_terms<true>(grid, j)).square().mean();
   }
   const double height = grid.y_faces.back() - grid.y_faces.front();
-  survey.noise_of_means = {noise_of_mean(u_at_wall), noise_of_mean(w_at_wall)};
+  survey.noise_at_wall = {rms_about_mean(u_at_wall), rms_about_mean(w_at_wall)};
   survey.bulk_velocity /= height;
   survey.rms_u = std::sqrt(survey.rms_u / height);
   survey.rms_speed = std::sqrt(survey.rms_speed / height);

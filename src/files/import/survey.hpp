@@ -18,9 +18,9 @@ struct Survey {
   };
 
   std::vector<double> mean_u, mean_w;  // at each height
-  // The standard errors of where those lead at the lower wall. The eddies of a real flow vanish
-  // there.
-  std::array<double, 2> noise_of_means{};
+  // Of u and w about their means, once each point's values are led to the lower wall. The eddies of
+  // a real flow vanish there.
+  std::array<double, 2> noise_at_wall{};
   double bulk_velocity = 0;
   double rms_u = 0;      // about zero
   double rms_speed = 0;  // along the walls
