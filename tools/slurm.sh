@@ -436,6 +436,15 @@ start_nodes() {
   "${on_nodes[@]}" "$self" worker --data "$data/worker" &
 }
 
+# A node's name may be in no DNS, or be that of a slower network.
+address_of() {
+  if [[ $(scontrol show node "$1") =~ [[:space:]]NodeAddr=([[:alnum:]._-]+)[[:space:]] ]]; then
+    echo "${BASH_REMATCH[1]}"
+  else
+    echo "$1"
+  fi
+}
+
 start_cluster() {
   local i
   mapfile -t heads < <(scontrol show hostnames | head -n 3)
@@ -443,8 +452,8 @@ start_cluster() {
     [[ ! $i =~ /cluster-[0-9_]+\.[0-9]+$ || ! -e $i/cluster.json || $i == "$old_cluster" ]] || rm -rf "$i"
   done
   "${on_nodes[@]}" rm -rf "$data"
-  millrace cluster init --dir "$MILLRACE_CLUSTER" --coordinators "$(IFS=, && echo "${heads[*]}")" \
-    > /dev/null
+  millrace cluster init --dir "$MILLRACE_CLUSTER" --coordinators \
+    "$(address_of "${heads[0]}"),$(address_of "${heads[1]}"),$(address_of "${heads[2]}")" > /dev/null
   start_nodes 0 1 2
   (trap - TERM && exec "${on_nodes[@]}" "$self" await_notice "$data" \
     "$rounds/last" "$parts" "$out/pack.partial/last") &

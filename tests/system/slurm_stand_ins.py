@@ -39,6 +39,7 @@ wait""",
     "setsid": 'exec "${@:2}"',  # so that a test can signal all that the script has started
     # Jobs in LIVING run. Those in UNLISTED do too, but squeue leaves them out.
     "scontrol": """
+[[ $2 != node ]] || { echo "NodeName=$3 NodeAddr=${3/#n/127.0.0.} State=ALLOCATED" && exit; }
 [[ $2 != config ]] || { echo "PrivateData             = ${PRIVATE:-none}" && exit; }
 if [[ $3 == job ]]; then
   [[ " $LIVING $UNLISTED " != *" $4 "* ]] || exit 0

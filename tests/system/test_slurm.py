@@ -528,3 +528,10 @@ def test_a_folder_is_left_alone_if_going_on_could_lose_work(
     assert status_of(script) == 2
     assert complaint in (tmp_path / "log").read_text()
     assert all((tmp_path / "out" / name).exists() for name in names)
+
+
+def test_nodes_are_reached_at_the_addresses_that_slurm_has_for_them(allocation, case, tmp_path):
+    assert status_of(allocation(case(), tmp_path / "out", NODES="n2 n3 n4")) == 0
+    settings = json.loads(next(tmp_path.glob("out/cluster-*/cluster.json")).read_text())
+    assert [each["api"] for each in settings["coordinators"]] == [
+        f"127.0.0.{node}:7400" for node in (2, 3, 4)]
