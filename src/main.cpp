@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
-#include <algorithm>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -29,14 +28,17 @@ void raise_descriptor_limit() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-// Under `ulimit -s unlimited` a thread gets only 2 MiB, too little to read the deepest case file.
-void raise_thread_stacks() {
-  constexpr std::size_t kLeastBytes = 8 << 20;
+// A thread's stack is as large as `ulimit -s`, which may be gigabytes. With no limit it has only
+// 2 MiB, too little to read the deepest case file. Child processes, such as etcd, take the limit.
+void set_thread_stacks() {
+  constexpr std::size_t kBytes = 8 << 20;
+  if (rlimit limit{}; ::getrlimit(RLIMIT_STACK, &limit) == 0 && limit.rlim_cur > kBytes) {
+    limit.rlim_cur = kBytes;
+    ::setrlimit(RLIMIT_STACK, &limit);
+  }
   pthread_attr_t usual;
   if (::pthread_getattr_default_np(&usual) != 0) return;
-  std::size_t bytes = 0;
-  ::pthread_attr_getstacksize(&usual, &bytes);
-  ::pthread_attr_setstacksize(&usual, std::max(bytes, kLeastBytes));
+  ::pthread_attr_setstacksize(&usual, kBytes);
   ::pthread_setattr_default_np(&usual);
   ::pthread_attr_destroy(&usual);
 }
@@ -57,11 +59,12 @@ ExitStatus report(const std::exception& error, ExitStatus status) {
 ExitStatus run(int count, const char* const* arguments) {
   try {
     std::signal(SIGPIPE, SIG_IGN);
+    std::signal(SIGXFSZ, SIG_IGN);  // a write past `ulimit -f` then fails, and says why
     std::signal(SIGCHLD, SIG_DFL);  // a launcher may have ignored it, and no child could be awaited
     spdlog::set_default_logger(
         std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
     raise_descriptor_limit();
-    raise_thread_stacks();
+    set_thread_stacks();
     if (address_space_limit()) reserve_little_address_space();
     apply_vector_width();
     run_command_line(all_commands(), count, arguments);

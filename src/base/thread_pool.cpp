@@ -1,8 +1,13 @@
 #include "base/thread_pool.hpp"
 
 #include <immintrin.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <chrono>
+#include <utility>
+
+#include "base/error.hpp"
 
 namespace millrace::inline base {
 namespace {
@@ -35,14 +40,31 @@ class FlushingToZero {
   unsigned before_ = _mm_getcsr();
 };
 
+// The user's other processes, such as the worker and a coordinator, count against the same limit.
+int allowed(int threads) {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NPROC, &limit) != 0 || std::cmp_less_equal(threads, limit.rlim_cur / 4))
+    return threads;
+  spdlog::warn("a quarter of `ulimit -u` is {} threads, so it uses no more", limit.rlim_cur / 4);
+  return static_cast<int>(limit.rlim_cur / 4);
+}
+
 }  // namespace
 
 ThreadPool::ThreadPool(int threads) {
-  for (int thread = 1; thread < threads; ++thread)
-    threads_.emplace_back([this, thread] { serve(thread); });
+  try {
+    for (const int count = allowed(threads); size() < count;)
+      threads_.emplace_back([this, thread = size()] { serve(thread); });
+  } catch (const std::system_error&) {
+    stop();
+    fail("the system refused thread {}; raise `ulimit -u` or pids.max, or give fewer --threads",
+         size() + 1);
+  }
 }
 
-ThreadPool::~ThreadPool() {
+ThreadPool::~ThreadPool() { stop(); }
+
+void ThreadPool::stop() {
   stopping_ = true;
   ++round_;
   round_.notify_all();

@@ -11,7 +11,7 @@ namespace millrace::inline base {
 
 class ThreadPool {
  public:
-  // `threads` counts the caller, so 1 starts none.
+  // `threads` counts the caller, so 1 starts none. It may take fewer under `ulimit -u`.
   explicit ThreadPool(int threads);
   ThreadPool(const ThreadPool&) = delete;
   ThreadPool& operator=(const ThreadPool&) = delete;
@@ -38,6 +38,7 @@ class ThreadPool {
 
   static constexpr int kClosed = 1 << 30;
 
+  void stop();
   void run(Loop loop);
   void take_tasks(int thread);
   void serve(int thread);

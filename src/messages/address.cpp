@@ -40,7 +40,7 @@ sockaddr_in resolve(const Address& address) {
   const addrinfo wanted{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (const int error = ::getaddrinfo(address.host.c_str(), nullptr, &wanted, &found); error != 0)
-    fail("cannot find the host \"{}\": {}", address.host, ::gai_strerror(error));
+    fail("cannot find an IPv4 address of the host \"{}\": {}", address.host, ::gai_strerror(error));
   const std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)> owner(found, ::freeaddrinfo);
   sockaddr_in endpoint = *reinterpret_cast<const sockaddr_in*>(found->ai_addr);
   endpoint.sin_port = htons(address.port);

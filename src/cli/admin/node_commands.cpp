@@ -64,7 +64,9 @@ std::string own_address(const ClusterSettings& settings) {
     if (!at_home) at_home = coordinator::is_name_of_a_machine(host) ? host : *address;
   }
   if (!at_home)
-    throw BadInput("there is no route to any coordinator; check the network, or give --host");
+    throw BadInput(
+        "there is no route to any coordinator; check the network, and that their names have IPv4 "
+        "addresses, or give --host");
   return *at_home;
 }
 
