@@ -69,6 +69,20 @@ def test_a_pulsation_is_taken_out_of_planes_and_averages_over_any_four_periods(t
     assert late["bulk_velocity"] == pytest.approx(1, abs=1e-4)
 
 
+def test_a_span_holds_no_sample_from_outside_it(tmp_path):
+    run = Run(tmp_path, grid=CHANNEL, initial=LAMINAR, flow={"re_bulk": 50},
+              time={"end_time": 40.0, "dt": 0.1},
+              statistics={"start_time": 0.0, "window": 5.0, "every_steps": 1})
+
+    def export(first, last, status=0):
+        return millrace("export", run.out, "--out", tmp_path / "late", "--no-fields",
+                        "--from-time", first, "--to-time", last, status=status).stderr
+
+    export(12, 33)
+    late = read_summary(tmp_path / "late")["statistics"]
+    assert 14.9 < late["first_time"] < 15.2 and 29.8 < late["last_time"] < 30.1
+
+
 def test_a_gust_is_not_taken_for_a_slight_pulsation(tmp_path):
     """The windows' phases make one slow cycle, which resembles the gust."""
     gust = [[10.0, 1.0], [15.0, 1.5], [30.0, 1.5], [35.0, 1.0]]
@@ -357,7 +371,7 @@ def test_means_that_wander_slowly_scatter_as_their_errors_say(
         cluster.wait_for(job, timeout=600)
         for begin in first + span * np.arange(count):
             out = cluster.export(job, tmp_path / f"{job}-{begin}", "--no-fields", "--from-time",
-                                 begin + 5, "--to-time", begin + span - 5)
+                                 begin, "--to-time", begin + span)
             with h5py.File(out / "statistics.h5") as file:
                 for name, pairs in found.items():
                     pairs.append((file[name][10], file["errors"][name][10]))
@@ -387,7 +401,7 @@ def test_a_scalars_variance_is_as_unsure_as_the_square_of_its_mean(start_cluster
 
     def has_floor(begin, length):
         out = cluster.export(job, tmp_path / f"{begin}-{length}", "--no-fields",
-                             "--from-time", begin + 5, "--to-time", begin + length - 5)
+                             "--from-time", begin, "--to-time", begin + length)
         with h5py.File(out / "statistics.h5") as planes, h5py.File(out / "averages_1.h5") as local:
             least = np.min(planes["errors/scalars/c/variance"][:] / planes["scalars/c/variance"])
             shares = local["scalars_c_variance_error"][:] / local["scalars_c_variance"]

@@ -175,7 +175,7 @@ def test_statistics_agree_with_the_diagnostics_and_across_units_and_formats(resu
 
 def test_windows_can_be_dropped_on_export_or_recombined_afterwards(job, results):
     windows = load(results / "statistics.h5", "windows")
-    late = windows.isel(window=windows.last_time >= 1.55)
+    late = windows.isel(window=windows.first_time >= 1.55)
     mean = late.u_mean.weighted(late.weight).mean("window")
     variance = (late.uu + (late.u_mean - mean) ** 2).weighted(late.weight).mean("window")
     exported = load(job("--from-time", 1.55, "--no-fields") / "statistics.h5")

@@ -83,9 +83,7 @@ class Judge {
   Convergence of(const TimeSpan& span) {
     for (Index place = 0; place < windows_.count(); ++place) {
       const Window& window = windows_.all[place];
-      if (window.samples == 0 || (span.from && window.last_time < *span.from) ||
-          (span.to && window.first_time > *span.to))
-        continue;
+      if (window.samples == 0 || !span.holds(window)) continue;
       places_.push_back(place);
       sampled_.push_back(window);
       weights_.push_back(window.weight);
@@ -477,6 +475,9 @@ class Judge {
     } else if (windows_.are_locked_to_walls(settings_, found_.windows, 1)) {
       fault =
           "an earlier release took its samples at the same few phases of the walls' oscillation";
+      needed = std::max(needed, 2 * turnovers);
+    } else if (windows_.are_locked_to_forcing(settings_, found_.windows)) {
+      fault = "its samples fell at the same few phases of the forcing";
       needed = std::max(needed, 2 * turnovers);
     } else if (const auto changing = what_is_changing(wanted); !changing.empty()) {
       fault = fmt::format("the flow is still changing: {}", fmt::join(changing, ", "));

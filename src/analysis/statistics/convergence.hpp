@@ -14,9 +14,14 @@ inline constexpr double kTurnoversInABatch = 3;
 inline constexpr Index kFewestBatches = 5;
 inline constexpr double kFewestTurnovers = kTurnoversInABatch * kFewestBatches;
 
-// The times that a reader asks for. Windows that reach into them are kept.
+// The times that a reader asks for. Only windows that have no sample outside them are kept.
 struct TimeSpan {
   std::optional<double> from, to;
+
+  bool holds(const Window& window) const {
+    return (!from || with_rounding(window.first_time) >= *from) &&
+           (!to || window.last_time <= with_rounding(*to));
+  }
 };
 
 // Why a local average has not converged.

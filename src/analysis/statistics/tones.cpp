@@ -7,6 +7,13 @@
 #include "case/timetables.hpp"
 
 namespace millrace::inline analysis {
+namespace {
+
+// Of the first forcing period and the second. Each gives a sum and a difference.
+constexpr std::array<std::array<Index, 2>, kBeats / 2> kOrdersOfBeats{
+    {{1, 1}, {2, 1}, {1, 2}, {2, 2}, {3, 1}, {1, 3}, {4, 1}, {1, 4}}};
+
+}  // namespace
 
 Phasor Tone::at(double time) const {
   if (frequency == 0) return {};
@@ -34,15 +41,31 @@ Tones tones_of(const Case& settings) {
   add_harmonics(terms::traits_of(settings).tied_in_x ? speed / settings.grid.dx() : 0, 2);
 
   if (second == 0) return tones;
-  constexpr std::array<std::array<double, 2>, kBeats / 2> kOrders{
-      {{1, 1}, {2, 1}, {1, 2}, {2, 2}, {3, 1}, {1, 3}, {4, 1}, {1, 4}}};
-  for (const auto [m, n] : kOrders)
+  for (const auto [m, n] : kOrdersOfBeats)
     for (const double sign : {1, -1}) {
       constexpr double kRounding = 1e-12;
-      const double beat = std::abs(m * first + sign * n * second);
-      *next++ = {beat > kRounding * first ? beat : 0, m + n};
+      const double beat =
+          std::abs(tones.at(m - 1).frequency + sign * tones.at(kHarmonics + n - 1).frequency);
+      *next++ = {beat > kRounding * first ? beat : 0, static_cast<double>(m + n)};
     }
   return tones;
+}
+
+// Products cost far less than sines.
+TonePhases phases_at(const Tones& tones, double time) {
+  TonePhases phases{};
+  Index next = 0;
+  for (Phasor base; next < std::ssize(tones) - kBeats; ++next)
+    phases.at(next) =
+        tones.at(next).order == 1 ? base = tones.at(next).at(time) : phases.at(next - 1) * base;
+  for (const auto [m, n] : kOrdersOfBeats) {
+    const Phasor first = phases.at(m - 1), second = phases.at(kHarmonics + n - 1);
+    for (const Phasor beat : {first * second, first * std::conj(second)}) {
+      if (tones.at(next).frequency > 0) phases.at(next) = beat;
+      ++next;
+    }
+  }
+  return phases;
 }
 
 double slowest_of(const Tones& tones) {

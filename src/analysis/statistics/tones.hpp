@@ -23,6 +23,9 @@ inline constexpr Index kBeats = 16;
 using Tones = std::array<Tone, 3 * kHarmonics + 2 + kBeats>;
 
 Tones tones_of(const Case& settings);
+// Each one's Phasor, or 0 if the case lacks it.
+using TonePhases = std::array<Phasor, std::tuple_size_v<Tones>>;
+TonePhases phases_at(const Tones& tones, double time);
 // The lowest frequency, or 0 if there is none.
 double slowest_of(const Tones& tones);
 

@@ -17,14 +17,6 @@ constexpr Index kPlacesForeseen = 16;
 // error bars to see.
 constexpr double kMostLean = 12;
 
-using Phases = std::array<Phasor, std::tuple_size_v<Tones>>;
-
-Phases phases_at(const Tones& tones, double time) {
-  Phases phases;
-  std::ranges::transform(tones, phases.begin(), [&](const Tone& tone) { return tone.at(time); });
-  return phases;
-}
-
 // In picks.
 double most_lean(const Tone& tone, double spacing) {
   return (kMostLean + lean_of_part_period(tone.frequency / tone.order, spacing)) *
@@ -32,7 +24,7 @@ double most_lean(const Tone& tone, double spacing) {
 }
 
 // How far a pick at those phases would go along with the lean.
-double along(const Turns::Lean& lean, const Tones& tones, const Phases& phases) {
+double along(const Turns::Lean& lean, const Tones& tones, const TonePhases& phases) {
   double sum = 0;
   for (std::size_t n = 0; n < tones.size(); ++n)
     sum += dot(lean[n], {phases[n].real(), phases[n].imag()}) / tones[n].order;
@@ -40,7 +32,7 @@ double along(const Turns::Lean& lean, const Tones& tones, const Phases& phases) 
 }
 
 // It looks one period of the slowest tone ahead at the most.
-bool is_worth_waiting(const Turns::Lean& lean, const Tones& tones, Phases phases,
+bool is_worth_waiting(const Turns::Lean& lean, const Tones& tones, TonePhases phases,
                       const Turns::Candidate& now) {
   const Index left = now.run - now.place - 1;
   if (left == 0) return false;
@@ -48,7 +40,7 @@ bool is_worth_waiting(const Turns::Lean& lean, const Tones& tones, Phases phases
   if (!now.gap) return present > 0;
   const double reach = std::min(static_cast<double>(left), 1 / (slowest_of(tones) * *now.gap));
   const Index stride = std::max<Index>(static_cast<Index>(reach) / kPlacesForeseen, 1);
-  const Phases turns = phases_at(tones, static_cast<double>(stride) * *now.gap);
+  const TonePhases turns = phases_at(tones, static_cast<double>(stride) * *now.gap);
   for (Index n = 1; n <= std::min(kPlacesForeseen, left / stride); ++n) {
     std::ranges::transform(phases, turns, phases.begin(), std::multiplies());
     if (along(lean, tones, phases) < present) return true;
@@ -61,7 +53,7 @@ bool is_worth_waiting(const Turns::Lean& lean, const Tones& tones, Phases phases
 bool Turns::picks(const Tones& tones, const Candidate& now) {
   if (now.place == 0) is_waiting = true;
   if (!is_waiting) return false;
-  const Phases phases = phases_at(tones, now.time);
+  const TonePhases phases = phases_at(tones, now.time);
   if (is_steered && is_worth_waiting(lean, tones, phases, now)) return false;
   for (std::size_t n = 0; n < tones.size(); ++n) {
     lean[n][0] += now.weight * phases[n].real();
@@ -78,10 +70,11 @@ void Turns::steer_if_leaning(const Tones& tones, double weight, double spacing) 
 }
 
 bool would_lean(const Tones& tones, double spacing) {
-  return std::ranges::any_of(tones, [&](const Tone& tone) {
-    return tone.frequency > 0 &&
-           std::abs(tone.at(spacing / 2).imag()) * most_lean(tone, spacing) < 1;
-  });
+  const TonePhases halves = phases_at(tones, spacing / 2);
+  for (std::size_t n = 0; n < tones.size(); ++n)
+    if (tones[n].frequency > 0 && std::abs(halves[n].imag()) * most_lean(tones[n], spacing) < 1)
+      return true;
+  return false;
 }
 
 double lean_of_part_period(double frequency, double spacing) {

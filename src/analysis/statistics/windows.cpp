@@ -15,6 +15,8 @@
 namespace millrace::inline analysis {
 namespace {
 
+constexpr std::size_t kStrongHarmonics = 4;
+
 // The sum of the walls' phases at evenly spaced times.
 Phasor sum_of_phases(const Case& settings, double first, double spacing, double count) {
   const Tone walls{1 / period_of_cycle(settings).value()};
@@ -168,8 +170,8 @@ bool Windows::samples_step(const Case& settings, Step step, double time, double 
   if (scattered && !steps.is_steered && place < *scattered) return false;
   const Tones tones = tones_of(settings);
   // A fixed step's lean can be foreseen, which a short job needs.
-  if (const auto& dt = settings.time.dt; dt && !scattered && every > 1)
-    steps.is_steered |= would_lean(tones, *dt * static_cast<double>(every));
+  if (const auto& dt = settings.time.dt; dt && !scattered && every > 1 && !steps.is_steered)
+    steps.is_steered = would_lean(tones, *dt * static_cast<double>(every));
   if (!steps.picks(tones, {place, every, time, weight, weight})) return false;
   if (scattered) steps.is_steered = false;  // and so only while the lean lasts
   if (const Window so_far = slowest_of(tones) > 0 ? total() : Window{}; so_far.samples > 0) {
@@ -227,7 +229,6 @@ Range Windows::slots_within(Range windows, Index each, Index Window::*counted) c
 // Chance gives a lean of about the root of their count.
 bool Windows::are_locked_to_walls(const Case& settings, Range windows, Index every) const {
   if (!walls_swing(settings)) return false;
-  constexpr std::size_t kStrongHarmonics = 4;
   constexpr double kLeastLock = 4;
   std::array<Phasor, kStrongHarmonics> lean{};
   double earlier = 0, spacing = 0;
@@ -256,6 +257,22 @@ bool Windows::are_locked_to_walls(const Case& settings, Range windows, Index eve
   return std::ranges::any_of(lean, [&](Phasor sum) {
     return norm(InPlane{sum.real(), sum.imag()}) > limit;
   });
+}
+
+bool Windows::are_locked_to_forcing(const Case& settings, Range windows) const {
+  constexpr double kMostLean = 0.5, kFewestPeriods = 2;
+  constexpr Index kFewestSamples = 32;
+  const Window span = total(windows);
+  const auto is_locked = [&](double period, const Window::Harmonics& sums) {
+    return span.last_time - span.first_time >= kFewestPeriods * period &&
+           std::ranges::any_of(std::span(sums).first(kStrongHarmonics),
+                               [&](InPlane sum) { return norm(sum) > kMostLean * span.weight; });
+  };
+  const auto [first, second] = forcing_periods(settings);
+  // A wave on the walls is the same at every phase to a whole plane.
+  return span.samples >= kFewestSamples && period_of_cycle(settings) &&
+         (is_locked(first, span.harmonics) ||
+          (walls_swing(settings) && is_locked(second, span.other_harmonics)));
 }
 
 MILLRACE_JSON(Window, first_time, last_time, samples, weight, budget_samples, phase, phase_weight,

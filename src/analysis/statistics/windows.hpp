@@ -104,6 +104,9 @@ struct Windows {
   // Whether samples that an earlier release spaced evenly fell at the same few phases of walls that
   // swing, and spoil these windows' average. `every` is 1 for all of them, or costly_period().
   bool are_locked_to_walls(const Case& settings, Range windows, Index every) const;
+  // Likewise for a pulsation or a swing, by the phases that the windows have kept. Release 0.5.0
+  // steered by only one of two periods, and nothing can steer a step that spans a whole one.
+  bool are_locked_to_forcing(const Case& settings, Range windows) const;
 };
 
 MILLRACE_HAS_JSON(Windows);

@@ -90,6 +90,8 @@ struct ObservedRun {
   Index save_every = 0;  // and always at the last step
   const MemorySave* resume = nullptr;
   Scheme scheme = Scheme::rk3;
+  PressureMethod pressure = PressureMethod::transpose2;  // unless the precision needs another
+  std::function<void(Simulation&)> start = &Simulation::start;
 };
 
 inline std::map<Index, MemorySave> run_observed(const Case& settings, const ObservedRun& run) {
@@ -112,9 +114,8 @@ inline std::map<Index, MemorySave> run_observed(const Case& settings, const Obse
     EXPECT_EQ(observed.records.empty(), observed.records_scalars.empty() || is_left_out);
   };
   const bool mixed = settings.solver.precision == Precision::mixed;
-  const Layout layout =
-      Layout::even(settings.grid, run.in_x, run.in_z,
-                   mixed ? PressureMethod::surface : PressureMethod::transpose2, run.scheme);
+  const Layout layout = Layout::even(settings.grid, run.in_x, run.in_z,
+                                     mixed ? PressureMethod::surface : run.pressure, run.scheme);
   run_in_process(layout, run.threads, [&](Team& team) {
     Simulation simulation(settings, team);
     Observers observers(settings, team);
@@ -122,7 +123,7 @@ inline std::map<Index, MemorySave> run_observed(const Case& settings, const Obse
       simulation.restore(run.resume->simulation, *run.resume->arrays);
       observers.restore(run.resume->observers, *run.resume->arrays);
     } else {
-      simulation.start();
+      run.start(simulation);
     }
     observers.begin(simulation.flow());
     for (Index step = simulation.flow().step.value + 1; step <= run.last_step; ++step) {

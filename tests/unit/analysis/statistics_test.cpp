@@ -202,7 +202,7 @@ Case stokes_layers() {
 TEST(Statistics, AnAverageDoesNotDependOnHowTheStepVaries) {
   const Case settings = stokes_layers();
   const Statistics statistics =
-      last_save(settings, {.last_step = 2000}).statistics(settings, 21, 69);
+      last_save(settings, {.last_step = 2000}).statistics(settings, 19.9, 70.1);
   ASSERT_NEAR(statistics.total().last_time, 70, 0.2);  // ten whole periods
   const double exact = 0.5 * 0.5 / 2 * std::sqrt(std::numbers::pi / 5 / 500);
   EXPECT_NEAR(values(statistics, "walls/power")[0], exact, 0.005 * exact);

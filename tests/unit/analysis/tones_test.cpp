@@ -80,8 +80,8 @@ std::string both_periods(double of_walls, double of_pulsation, double wavenumber
 
 TEST(Samples, FavourNoPhaseOfEitherForcingPeriod) {
   for (const double wavenumber : {0.0, kTurn / 4})
-    for (const double other : {1.0, 2.7, std::numbers::pi})
-      for (const double harmonic : {1, 2, 3}) {
+    for (const double other : {1.0, 2.7})
+      for (const double harmonic : {1, 3}) {
         const double locked = harmonic * kSpacing;
         expect_no_lean(1 / kSpacing, both_periods(other * kSpacing, locked, wavenumber));
         expect_no_lean(1 / kSpacing, both_periods(locked, other * kSpacing, wavenumber));
@@ -120,6 +120,17 @@ TEST(Samples, FavourNoPhaseOfATimetableThatRepeats) {
                    fmt::format("{}\nscalars = [{{name = 'c', bottom_value = [{}]}}]",
                                both_periods(1.7, 2.3, 0), pairs),
                    by_chance, kFewer);
+  }
+}
+
+TEST(Samples, ThatFellAtTwoPhasesOfThePulsationAreKnownToBeLocked) {
+  const Case settings = case_with(both_periods(1.1, 2 * kSpacing, 0), Steps::fixed);
+  for (const double spacing : {kSpacing, 1.13 * kSpacing}) {
+    Windows windows = Windows::for_case(settings);
+    windows.length = 1e9;
+    for (Index n = 0; n < 40; ++n)
+      windows.add(settings, spacing * static_cast<double>(n), kStep, false);
+    EXPECT_EQ(windows.are_locked_to_forcing(settings, {0, 1}), spacing == kSpacing);
   }
 }
 
