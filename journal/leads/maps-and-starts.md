@@ -9,5 +9,5 @@
 | A chunked map whose zeros were never written, or one with a fill value, is refused | No bug. It cannot be told from a file whose writer stopped early. The messages named the cause, and now give the remedy too |
 | A pipe as a map hangs `plan` | Fixed, for start fields too, with `test_a_pipe_is_refused_as_a_map_and_as_a_start` |
 | A pulsating flow's own field is refused at the trough, and runs backwards at the walls at the crest | The same cause as [the jump in phase](../bugs/branch-jumps-in-the-pulsations-phase.md) |
-| Over a wave on the walls, a branch with another drive or wave keeps its parent's Stokes layer | Fixed: the layers are exchanged after the move. `test_a_flow_gets_the_layer_of_its_new_wave_and_drive`. So are those of [a reversed or longer wave](../bugs/branch-keeps-its-parents-wave.md) |
+| Over a wave on the walls, a branch with another drive or wave keeps its parent's Stokes layer | True again, and meant: [a start is left alone](../inherited-phases.md), and the walls begin where its layer lies |
 | `submit --after` a finished job accepts the time of a snapshot that was archived | By reading, that job then fails at once, and its reason lists the snapshots that there are. No wrong start follows |

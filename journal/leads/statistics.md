@@ -31,7 +31,7 @@ are in `test_foreign_starts.py`, `test_scaled_starts.py` and `test_cans_starts.p
 | Convection without shear has no error bars | One run cannot give them. Two seeds of steady rolls differ by 0.53 in a local mean, while each is steady, so nothing within either run shows that spread |
 | `compare` runs out of memory on a table of headings, and refuses R's `write.table` | [Both are fixed](../bugs/compare-keeps-every-heading.md) |
 | A job of 0.4.0 that begins again from step 0 gets another start | Tried with five jobs that 0.4.0 had queued. A plain one, two ramps and a tide had 0.4.0's very field after a tiny step, since their cases lack `flow.strongest_time`; so those three still begin without eddies. One that `force_z` drives got the eddies that it had lacked. No saved step changes, since a rebuild counts only with the original checksums |
-| A laminar or rotating branch misses the pulsation's phase | [Fixed](../bugs/branch-of-a-tide-starts-three-times-too-fast.md) for a parent with a laminar start. One that is laminar only by descent is still taken to have its case's usual friction |
+| A laminar or rotating branch misses the pulsation's phase | Fixed: [it inherits the phase](../inherited-phases.md). Beside a flow rate, [a parent that is laminar by descent](../bugs/laminar-descendant-is-taken-for-turbulent.md) is told by its speed |
 | A large, long pulsed run with obstacles may be called laminar | Not run. By the scatter in a small box, it would take one of 60 by 20 and some 400 turnovers. The limit now falls with the area and the windows' length. `TheSmallScatterOfManyEddiesIsNoLaminarFlow` in `repetition_test.cpp` |
 | `until_converged` waits long for a local average's 1% | True, and as the manual says. Until then that average's errors are above its limit, and `end_time` still ends the job |
 | A force on `x_face`, or beside a stray `xc` or `size`, is refused | True, and meant. Each could be a misplaced or misnamed map, and the message gives the remedy |

@@ -1,17 +1,12 @@
 #include "analysis/converted.hpp"
 
 #include <cmath>
-#include <numbers>
-#include <numeric>
 #include <span>
 
 #include "analysis/cubic.hpp"
 #include "analysis/regrid.hpp"
-#include "base/portable_math.hpp"
-#include "case/scales.hpp"
 #include "grid/resampling.hpp"
 #include "grid/start_grid.hpp"
-#include "physics/band.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -56,71 +51,15 @@ Move move_in_z(const Conversion& conversion, const Grid& grid, bool on_faces) {
   return {conversion.is_reversed(), on_faces, in_cells(conversion.shift_in_z, grid.dz())};
 }
 
-using Complex = std::complex<double>;
-
-Complex turn(double angle) { return {portable::cos(angle), portable::sin(angle)}; }
-
-// Solves W'' = (k^2 + i (frequency - k U) / nu) W, with W = 1 on the walls and no slope at a lid.
-// A pulsation has a uniform force instead, and W = 0 on the walls.
-std::vector<Complex> shape_of(const StokesLayer& layer, const Grid& grid,
-                              const std::vector<InPlane>& means) {
-  const Index last = grid.ny() - 1;
-  const bool has_lid = grid.y_faces.back() < 1;
-  std::vector<Complex> values(grid.ny()), back(grid.ny());
-  for (Index j = 0; j <= last; ++j) {
-    const Links link = links_in_y(grid, kU, j);
-    const double below = j > 0 ? link.below : 0, above = j < last ? link.above : 0;
-    const double to_walls = 2 * (link.below - below + (has_lid ? 0 : link.above - above));
-    Complex own(below + above + to_walls + layer.wavenumber * layer.wavenumber,
-                layer.frequency_over_viscosity - layer.drift * means[j][0]);
-    values[j] = layer.is_pulsation ? 1 : to_walls;
-    if (j > 0) {
-      own -= below * back[j - 1];
-      values[j] += below * values[j - 1];
-    }
-    values[j] /= own;
-    back[j] = above / own;
-  }
-  for (Index j = last - 1; j >= 0; --j) values[j] += back[j] * values[j + 1];
-  return values;
-}
-
-// Whose imaginary part is the layer's velocity at x = 0.
-std::vector<Complex> profile_of(const StokesLayer& layer, const Grid& grid,
-                                const std::vector<InPlane>& means) {
-  std::vector<Complex> profile = shape_of(layer, grid, means);
-  Complex size = layer.amplitude * turn(layer.phase);
-  if (layer.is_pulsation) {
-    Complex bulk;
-    for (Index j = 0; j < grid.ny(); ++j) bulk += profile[j] * grid.dy(j) / height_of(grid);
-    size /= bulk;
-  }
-  for (Complex& value : profile) value *= size;
-  return profile;
-}
-
-Grid repeated_for_waves(Grid grid, const Grid& to, const Conversion& conversion) {
-  const auto copies = static_cast<Index>(copies_along_x(grid, to));
-  Index periods = copies;  // of the whole start in `to`
-  for (std::size_t n = 1; n < conversion.stokes_layers.size(); n += 2)
-    periods = std::gcd(periods, std::lround(conversion.stokes_layers[n].wavenumber * to.lx /
-                                            (2 * std::numbers::pi)));
-  const Index in_period = copies / periods;
-  grid.nx *= in_period;
-  grid.lx *= static_cast<double>(in_period);
-  return grid;
-}
-
 }  // namespace
 
 Converted::Converted(ArraySource& stored, Grid from, const Grid& to, double frame_velocity,
                      Conversion conversion, Means means)
     : stored_(stored),
       from_(std::move(from)),
-      grid_(repeated_for_waves(from_, to, conversion)),
-      stretch_(to.lx / (copies_along_x(from_, to) * from_.lx)),
       frame_velocity_(frame_velocity),
       conversion_(std::move(conversion)),
+      bent_(conversion_, from_, to),
       means_(std::move(means)) {}
 
 void Converted::read(std::string_view name, const View& into) {
@@ -134,49 +73,26 @@ void Converted::read(std::string_view name, const View& into) {
     for (Index k = into.box.z.begin; k < into.box.z.end; ++k)
       for (double& value : std::span(into.line(j, k), into.box.x.size()))
         value = factor * (value + frame) + added;
-    if (name != "w") continue;
-    for (const auto& [across, along] : waves_)
-      for (Index k = into.box.z.begin; k < into.box.z.end; ++k)
-        for (Index i = into.box.x.begin; i < into.box.x.end; ++i)
-          into(j, k, i) += across[j].real() * along[i].imag() + across[j].imag() * along[i].real();
   }
+  if (name == "w") bent_.add_waves(into);
 }
 
 void Converted::prepare_additions() {
   const Conversion& c = conversion_;
-  const bool needs_means =
-      c.mean_matrix != decltype(c.mean_matrix){} ||
-      std::ranges::any_of(c.stokes_layers, [](const StokesLayer& one) { return one.drift != 0; });
-  std::vector<InPlane> means = needs_means ? means_() : std::vector<InPlane>(grid_.ny());
+  const bool needs_means = c.mean_matrix != decltype(c.mean_matrix){} || bent_.needs_means();
+  std::vector<InPlane> means = needs_means ? means_() : std::vector<InPlane>(from_.ny());
   for (InPlane& mean : means) mean[0] += frame_velocity_;
-  additions_.resize(grid_.ny());
-  for (Index j = 0; j < grid_.ny(); ++j) {
-    const double y = grid_.y(j);
-    const InPlane back = c.to_phase_0.empty() ? InPlane{} : c.to_phase_0.at(j);
+  additions_.resize(from_.ny());
+  for (Index j = 0; j < from_.ny(); ++j) {
+    const double y = from_.y(j);
+    const InPlane back = bent_.added_to_stored(j);
     const double u = means[j][0] + back[0] - c.walls_before[0];
     const double w = means[j][1] + back[1] - c.walls_before[1];
     for (const int n : {0, 1})
       additions_[j][n] = c.mean_matrix[n][0] * u + c.mean_matrix[n][1] * w + c.uniform[n] +
                          c.sliding[n] * y + c.through[n] * 1.5 * (1 - y * y) + c.factor * back[n];
   }
-  for (std::size_t place = 0; const StokesLayer& layer : c.stokes_layers) {
-    const bool is_stored = place++ % 2 == 0;
-    Wave wave{profile_of(layer, grid_, means)};
-    if (layer.wavenumber == 0) {
-      // The parent's has been turned with the rest of its mean profile.
-      const int axis = layer.is_pulsation ? 0 : 1;
-      for (const int n : {0, 1}) {
-        const double share =
-            (n == axis ? 1 : 0) + (is_stored ? c.mean_matrix[n][axis] / c.factor : 0);
-        for (Index j = 0; j < grid_.ny(); ++j) additions_[j][n] += share * wave.across[j].imag();
-      }
-      continue;
-    }
-    const double cell = grid_.dx() * (is_stored ? 1 : stretch_);
-    for (Index i = 0; i < grid_.nx; ++i)
-      wave.along.push_back(turn(-layer.wavenumber * (static_cast<double>(i) + 0.5) * cell));
-    waves_.push_back(std::move(wave));
-  }
+  bent_.add_layers(means, additions_);
 }
 
 void Converted::read_moved(const std::string& name, const View& into) {

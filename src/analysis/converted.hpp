@@ -1,10 +1,9 @@
 // A stored field with a Conversion applied, still on its own cells.
 #pragma once
 
-#include <complex>
 #include <functional>
 
-#include "case/conversion.hpp"
+#include "analysis/bent_start.hpp"
 #include "grid/view.hpp"
 
 namespace millrace::inline analysis {
@@ -19,28 +18,24 @@ class Converted : public ArraySource {
   // result is to fill `to`.
   Converted(ArraySource& stored, Grid from, const Grid& to, double frame_velocity,
             Conversion conversion, Means means);
+  Converted(const Converted&) = delete;
+  Converted& operator=(const Converted&) = delete;
 
-  // `from`, repeated along x until it holds a whole number of the new waves on the walls.
-  const Grid& grid() const { return grid_; }
+  // That of the result. It is `from`, unless the start is bent.
+  const Grid& grid() const { return bent_.grid(); }
   void read(std::string_view name, const View& into) override;
 
  private:
-  // A layer that varies along x. It adds Im(across[j] along[i]) to w.
-  struct Wave {
-    std::vector<std::complex<double>> across, along;
-  };
-
   void prepare_additions();
   void read_moved(const std::string& name, const View& into);
 
   ArraySource& stored_;
-  Grid from_, grid_;
-  double stretch_;  // along x, that is still to come
+  Grid from_;
   double frame_velocity_;
   Conversion conversion_;
+  BentStart bent_;
   Means means_;
   std::vector<InPlane> additions_;  // to u and w in each plane; empty until needed
-  std::vector<Wave> waves_;
   std::vector<double> tile_;
 };
 

@@ -6,8 +6,7 @@
 namespace millrace::inline analysis {
 
 MILLRACE_JSON(Shortfall, fault, time_needed)
-MILLRACE_JSON(ObservedSummary, windows, mean_pressure, p_weight, was_rounded, shortfalls,
-              means_at_phase_0, way_back)
+MILLRACE_JSON(ObservedSummary, windows, mean_pressure, p_weight, was_rounded, shortfalls)
 MILLRACE_JSON(RecordedProbe, x, y, z, owner)
 MILLRACE_JSON(RecordsIndex, instants, values_in_instant, ranks, planes, probes, probe_every_steps)
 
@@ -82,10 +81,6 @@ ObservedSummary ObservedSummary::decoded(ByteView bytes) {
 
 bool ObservedSummary::says_rounded(ByteView bytes) {
   return parse_cbor(bytes).value("was_rounded", false);
-}
-
-WayBack ObservedSummary::way_back_in(ByteView bytes) {
-  return parse_cbor(bytes).value("way_back", WayBack{});
 }
 
 Bytes RecordsIndex::encoded() const { return with_format(*this, kRecordsFormat); }

@@ -1,6 +1,5 @@
 #include "analysis/observers.hpp"
 
-#include "analysis/phase_keeper.hpp"
 #include "analysis/records/recorder.hpp"
 #include "analysis/sampling/sampler.hpp"
 #include "analysis/statistics/local_average.hpp"
@@ -51,7 +50,6 @@ struct Observers::State {
   Recorder recorder{settings, team};
   ChecksumGuard recorder_guard{[this] { return recorder.checksum(); },
                                "a sample for the planes and probes"};
-  PhaseKeeper phase_keeper{settings};
   PressureMean pressure_mean{settings.grid, team};
   Reduction pressure_sum{team, Reduction::Over::job, Reduction::To::all, 1, 0};
   Reduction height_sum{team, Reduction::Over::job, Reduction::To::all,
@@ -71,7 +69,6 @@ Observers::~Observers() = default;
 void Observers::restore(ByteView scalars, ArraySource& arrays) {
   ObservedSummary summary = ObservedSummary::decoded(scalars);
   state_->was_rounded = summary.was_rounded;
-  state_->phase_keeper.restore(summary);
   state_->sampler.restore(std::move(summary.windows), arrays);
 }
 
@@ -83,14 +80,12 @@ void Observers::begin(const Flow& flow) {
   state_->records_given = false;
   state_->recorder_guard.change([&] { state_->recorder.begin(flow, output_until(flow)); });
   state_->was_rounded = true;
-  state_->phase_keeper.observe(flow);
 }
 
 void Observers::observe(const Flow& flow) {
   const Profile::Phase phase(state_->team.profile, "statistics");
   const Index windows = state_->sampler.windows().count();
   state_->sampler.observe(flow);
-  state_->phase_keeper.observe(flow);
   // Judged as each window opens, and not at saves, so that the last step is always the same.
   state_->ends_job = state_->settings.time.until_converged &&
                      state_->sampler.windows().count() != windows &&
@@ -126,7 +121,6 @@ ObservedState Observers::state(const Flow& flow) {
                           .mean_pressure = mean_pressure[0],
                           .p_weight = flow.p_weight,
                           .shortfalls = state_->shortfalls};
-  state_->phase_keeper.add_to(summary, &flow);
   observed.scalars = summary.encoded();
 
   if (state_->recorder.index().instants > 0) {
@@ -141,7 +135,6 @@ ObservedState Observers::state(const Flow& flow) {
 ObservedState Observers::carry() {
   state_->sampler.finish();
   ObservedSummary summary{state_->sampler.windows()};
-  state_->phase_keeper.add_to(summary);
   ObservedState observed{.scalars = summary.encoded(), .arrays = state_->sampler.arrays()};
   state_->recorder_guard.change(
       [&] { std::ranges::copy(state_->recorder.arrays(), std::back_inserter(observed.arrays)); });
@@ -158,7 +151,6 @@ void Observers::take_over(ByteView scalars, ByteView records_scalars, ArraySourc
 void Observers::verify() {
   state_->recorder_guard.verify();
   state_->sampler.verify_sums();
-  state_->phase_keeper.verify();
   state_->recorder.verify_records();
 }
 

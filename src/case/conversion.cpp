@@ -6,7 +6,6 @@
 
 #include "base/error.hpp"
 #include "base/json.hpp"
-#include "base/portable_math.hpp"
 #include "case/drives.hpp"
 #include "case/pulsed_bulk.hpp"
 #include "case/reached_flow.hpp"
@@ -19,6 +18,8 @@ namespace millrace::inline cases {
 namespace {
 
 constexpr double kFullTurn = 2 * std::numbers::pi;
+// Over a flow rate. It is more than a turbulent flow misses its expected speed by.
+constexpr double kMostExcess = 1.25;
 
 // How a case moves its fluid, as seen from the walls' mean motion.
 struct Drive {
@@ -40,6 +41,31 @@ Drive drive_of(const Case& settings, const Case& other) {
   // A laminar flow is far faster than the expected, turbulent one.
   if (gradient != 0 && other.flow.bulk_velocity && stays_laminar(settings))
     drive.through[0] = push / (3 * flow.viscosity);
+  return drive;
+}
+
+// The child's gradient, among the parent's drags and over its ground.
+Case among_obstacles_of(const Case& parent, const Case& child) {
+  const double push = mean_push(child)[0];
+  if (child.flow.bulk_velocity || child.flow.geostrophic_wind || push == 0) return child;
+  Case among = parent;
+  among.flow = child.flow;
+  among.walls = child.walls;
+  among.initial = child.initial;
+  *among.flow.pressure_gradient += push - mean_push(among)[0];
+  expect_velocities(among);
+  return among;
+}
+
+// Eddies go by the push, whatever the obstacles take of it, and what those leave of the speed can
+// only be guessed. So new ones never slow a start, and their removal never speeds it up.
+Drive drive_of_child(const Case& child, const Case& parent) {
+  Drive drive = drive_of(among_obstacles_of(parent, child), parent);
+  const double among = norm(drive.through), own = norm(drive_of(child, parent).through);
+  if (own > among && among > 0) {
+    const double speed = std::clamp(norm(drive_of(parent, child).through), among, own);
+    for (double& part : drive.through) part *= speed / among;
+  }
   return drive;
 }
 
@@ -84,7 +110,7 @@ Case with_buoyancy_of(const Case& child, Case parent) {
 // lags its drive may swing through rest, but its eddies do not. So it counts as having at least the
 // speed `aimed_at` by that drive, or else the child's.
 double ratio_of_speeds(const Case& parent, double aimed_at, double time, const Case& child) {
-  const double wanted = norm(drive_of(child, parent).strongest());
+  const double wanted = norm(drive_of_child(child, parent).strongest());
   const double reached = norm(drive_of(parent, child).strongest());
   const auto amplitude = [](const Case& settings) {
     return std::abs(settings.walls.oscillation.value_or(Oscillation{}).amplitude);
@@ -113,7 +139,7 @@ std::array<InPlane, 2> turning(InPlane from, InPlane to, bool mirrored) {
 // A periodic box can be turned only by half a turn, so any other angle turns just the mean flow.
 // What the child's drive then still lacks is added in its laminar shape.
 Conversion between_drives(const Case& parent, double aimed_at, double time, const Case& child) {
-  const Drive before = drive_of(parent, child), after = drive_of(child, parent);
+  const Drive before = drive_of(parent, child), after = drive_of_child(child, parent);
   const double ratio = ratio_of_speeds(parent, aimed_at, time, child);
   const InPlane from = before.strongest(), to = after.strongest();
   const bool both_driven = from != InPlane{} && to != InPlane{};
@@ -151,16 +177,27 @@ bool are_driven_alike(const Case& a, const Case& b) {
       });
 }
 
-// A child that keeps its parent's drive takes over the flow's lag behind it too. For any other,
-// the parent counts as far as it has come. A pulsation that they share is left to meet_pulsation.
-Conversion between_histories(const Case& parent, double time, const Case& child) {
+// The same sine, on the same kind of drive.
+bool share_pulsation(const Case& parent, const Case& child) {
+  const auto &before = drives_of(parent).pulsation, &after = drives_of(child).pulsation;
+  return before && after && before->period == after->period &&
+         std::abs(before->amplitude) == std::abs(after->amplitude) &&
+         parent.flow.bulk_velocity.has_value() == child.flow.bulk_velocity.has_value();
+}
+
+// A child that keeps its parent's drive takes over the flow's lag behind it too, and its swing
+// under a pulsation. For any other, the parent counts as far as it has come. `first` is the steady
+// flow that the child is to begin with.
+Conversion between_histories(const Case& parent, double time, const Case& child,
+                             const Case& first) {
   const Case past = share_pulsation(parent, child) ? without_pulsation(parent) : parent;
-  const Case first = driven_as_at(child, 0);
   if (drives_of(past).pulsation) return between_drives(flow_reached_at(past, time), 0, time, first);
   const Case begun = driven_as_at(past, 0), now = driven_as_at(past, time);
-  if (repeats_history(past, now, child) && are_driven_alike(begun, first))
+  if (repeats_history(past, now, child) &&
+      are_driven_alike(begun, among_obstacles_of(begun, first)))
     return between_drives(begun, 0, time, first);
-  if (are_driven_alike(now, first)) return between_drives(now, 0, time, first);
+  if (are_driven_alike(now, among_obstacles_of(now, first)))
+    return between_drives(now, 0, time, first);
   // A drive that opposes the child's is still braking the flow that the child wants.
   constexpr double kShareIfOpposed = 1.0 / 3;
   const InPlane aim = drive_of(now, first).strongest();
@@ -168,21 +205,22 @@ Conversion between_histories(const Case& parent, double time, const Case& child)
   return between_drives(flow_reached_at(past, time), share * norm(aim), time, first);
 }
 
-// The child's wave has the phase -k x, where the stored cells have `phase` - `wavenumber` x.
-// Of the shifts that do so, this is the nearest to `wanted`.
-double shift_onto_wave(double phase, double wavenumber, double wanted) {
-  return wanted + std::remainder(phase - wavenumber * wanted, kFullTurn) / wavenumber;
+// The child's flow at that phase of its pulsation, had it run for `time` under its first drive.
+Case flow_at_phase(const Case& child, double phase, double time) {
+  Case pulsed = driven_as_at(child, 0);
+  const Pulsation& pulsation = drives_of(child).pulsation.value();
+  pulsed.own.edit<Drives>().pulsation = pulsation;
+  pulsed.own.edit<Origins>().given.pulsation = phase - pulsation.frequency() * time;
+  return flow_reached_at(pulsed, time);
 }
 
-// Both are laid on the field once it is turned and multiplied, and before its initial.scale.
-void exchange_layers(StokesLayer before, StokesLayer after, const Case& child,
-                     Conversion& conversion) {
-  const double scale = child.initial.scale.value_or(1);
-  before.amplitude *= -conversion.factor;
-  if (conversion.is_reversed()) before.wavenumber = -before.wavenumber;
-  after.amplitude /= scale;
-  after.drift *= scale * conversion.factor;
-  conversion.stokes_layers.insert(conversion.stokes_layers.end(), {before, after});
+// Under a gradient, a laminar flow is far faster than a turbulent one. A case shows which it is
+// only if it makes its own start.
+bool has_laminar_speed(const Case& parent, double time, double bulk_velocity) {
+  const Case reached = flow_reached_at(parent, time);
+  const double speed = bulk_velocity - mean_wall_velocity(reached)[0];
+  return 3 * reached.flow.viscosity * speed * speed >
+         std::abs(mean_push(reached)[0] * through_flow(reached)[0]);
 }
 
 // That brings a stored axis, whose first cell begins at `first`, to the walls' frame. Unless
@@ -194,92 +232,84 @@ double shift_into_place(double first, double length, double cell, bool is_tied) 
   return is_tied ? shift : cell * std::trunc(shift / cell + std::copysign(kUnderHalf, shift));
 }
 
-bool walls_oscillate_alike(const Case& parent, const Case& child) {
-  const auto &before = parent.walls.oscillation, &after = child.walls.oscillation;
-  return (has_wall_wave(parent) && has_wall_wave(child)) ||
-         (before && after && before->wavenumber == 0 && after->wavenumber == 0);
-}
-
-// Whether the parent's wave is as long as the child's, once its box is stretched to fill that.
-bool share_wavelength(const Case& parent, const Case& child) {
-  if (!has_wall_wave(parent) || !has_wall_wave(child)) return false;
-  const auto waves = [](const Case& settings) {
-    return std::round(std::abs(settings.walls.oscillation->wavenumber) * settings.grid.lx /
-                      kFullTurn);
-  };
-  return waves(parent) * copies_along_x(parent.grid, child.grid) == waves(child);
-}
-
-// A field lies where its coordinates say, and its Stokes layer is exchanged for the child's at time
-// 0. That is an estimate, so if nothing holds the field in place, it is moved onto a wave instead.
-void meet_place_and_walls(const Case& parent, double time, InPlane first, bool keeps_place,
-                          const Case& child, Conversion& conversion) {
+// A grid that moves takes over the part of a cell by which the stored one has moved, so that no
+// value is interpolated. Returns where the first stored cell that it takes began.
+double meet_place(const Case& parent, InPlane first, const Case& child, Conversion& conversion) {
   const terms::Traits traits = terms::traits_of(parent);
   const Grid& grid = parent.grid;
-  conversion.shift = shift_into_place(first[0], grid.lx, grid.dx(), traits.tied_in_x);
+  const bool keeps_cells = child.flow.frame_velocity != 0 &&
+                           std::abs(child.grid.dx() / grid.dx() - 1) < kPositionRounding;
+  conversion.shift =
+      shift_into_place(first[0], grid.lx, grid.dx(), traits.tied_in_x && !keeps_cells);
   conversion.shift_in_z = shift_into_place(first[1], grid.lz, grid.dz(), traits.tied_in_z);
-  if (!walls_oscillate_alike(parent, child)) return;
-  StokesLayer before = layer_of_walls(parent, time);
-  const StokesLayer after = layer_of_walls(child, 0);
-  if (traits.tied_in_x) return exchange_layers(before, after, child, conversion);
-  if (!keeps_place && share_wavelength(parent, child)) {
-    // A sine that runs the other way, or has the other sign, is the same half a wave further on.
-    const bool opposed =
-        (before.amplitude * before.wavenumber > 0) != (after.amplitude * after.wavenumber > 0);
-    conversion.shift = shift_onto_wave(
-        before.phase - before.wavenumber * first[0] + (opposed ? std::numbers::pi : 0),
-        before.wavenumber, conversion.shift);
-    const double factor = conversion.factor * child.initial.scale.value_or(1);
-    if (std::abs(factor * before.amplitude) == std::abs(after.amplitude) &&
-        before.frequency_over_viscosity == after.frequency_over_viscosity &&
-        !(std::abs(factor * after.drift / before.drift - 1) > kPositionRounding))
-      return;
-  }
-  before.phase -= before.wavenumber * (first[0] + conversion.shift);
-  exchange_layers(before, after, child, conversion);
+  const double begin = std::remainder(first[0], grid.lx) + conversion.shift;
+  if (keeps_cells) conversion.inherited.first_x = conversion.is_reversed() ? -begin : begin;
+  return begin;
 }
 
-// Near the inertial period, friction and the flow's age decide its swing under a gradient. That is
-// known only once viscosity alone has had the time to settle it.
-bool resonates_unsettled(const Case& settings, double time, double age) {
-  constexpr double kNear = 2;
-  const FlowSettings flow = driven_as_at(settings, time).flow;
-  const double ratio = std::abs(2 * flow.rotation[1]) / drives_of(settings).pulsation->frequency();
-  return !flow.bulk_velocity && ratio > 1 / kNear && ratio < kNear && flow.viscosity * age < 1;
+bool inherits_pulsation(const Case& parent, const Case& child) {
+  return drives_of(parent).pulsation && drives_of(child).pulsation &&
+         !origins_of(child).given.pulsation;
 }
 
-// It must undo only the pulsation, and no gust or spin-up.
-bool can_take(const WayBack& way_back, const Case& parent, double time, const Case& child) {
-  if (!share_pulsation(parent, child) || way_back.changes.empty() ||
-      drive_changes_within(parent, way_back.time, std::max(time, way_back.time)))
-    return false;
-  InPlane bulk{};
-  for (Index j = 0; j < parent.grid.ny(); ++j)
-    for (const int n : {0, 1})
-      bulk[n] += way_back.changes.at(j)[n] * parent.grid.dy(j) / height_of(parent.grid);
-  // The gradient changes the swing, friction does by at most as much, and rotation turns it.
-  const double rate = 2 * std::abs(drives_of(parent).pulsation->amplitude) +
-                      std::abs(parent.flow.rotation[1]) * range_of_swing(parent, time);
-  return norm(bulk) <= rate * std::abs(time - way_back.time);
+bool inherits_oscillation(const Case& parent, const Case& child) {
+  return parent.walls.oscillation && child.walls.oscillation &&
+         !origins_of(child).given.oscillation;
 }
 
-// `time` is that of the planes' means.
-void meet_pulsation(const Case& parent, double time, const Case& child, Conversion& conversion) {
-  if (!share_pulsation(parent, child)) return;
-  Case heir = child;  // which begins as laminar as its parent is
-  if (stays_laminar(parent)) heir.initial.kind = StartKind::laminar;
-  StokesLayer before = layer_of_pulsation(parent, time), after = layer_of_pulsation(heir, 0);
-  if (!can_estimate_pulsation(parent, time, child)) {
-    if (!conversion.to_phase_0.empty()) return;
-    before.amplitude = after.amplitude = 0;  // which records that the phase is not met
-    return exchange_layers(before, after, child, conversion);
-  }
-  exchange_layers(before, after, child, conversion);
-  const double phase = kFullTurn * std::fmod(time / drives_of(parent).pulsation->period, 1);
-  const std::complex<double> across = swing_of_bulk(parent, time)[1];
-  const double stored = across.real() * portable::sin(phase) + across.imag() * portable::cos(phase);
-  conversion.through[1] += swing_of_bulk(heir, 0)[1].imag() / child.initial.scale.value_or(1) -
-                           (conversion.factor + conversion.mean_matrix[1][1]) * stored;
+double phase_after(double time, double period) {
+  return kFullTurn * std::fmod(time, period) / period;
+}
+
+// From 0 to 2 pi. A sine of the other sign is the same half a period on.
+double reduced(double phase, bool changes_sign) {
+  const double rest = std::fmod(phase + (changes_sign ? std::numbers::pi : 0), kFullTurn);
+  return rest < 0 ? rest + kFullTurn : rest;
+}
+
+double next_pulsation_phase(const Case& parent, double time, const Case& child,
+                            const Conversion& conversion) {
+  const Pulsation& before = drives_of(parent).pulsation.value();
+  return reduced(phase_after(time, before.period) + pulsation_phase(parent),
+                 conversion.factor * before.amplitude * drives_of(child).pulsation->amplitude < 0);
+}
+
+// That at which the child's walls move as the converted field has them, if their waves are as long.
+double next_oscillation_phase(const Case& parent, double time, double begin, const Case& child,
+                              const Conversion& conversion) {
+  const Oscillation &before = parent.walls.oscillation.value(),
+                    &after = child.walls.oscillation.value();
+  double phase =
+      phase_after(time, before.period) + oscillation_phase(parent) - before.wavenumber * begin;
+  if (conversion.factor * before.wavenumber * after.wavenumber < 0)
+    phase = std::numbers::pi - phase;
+  // Only a layer that is uniform belongs to the mean profile, which may be mirrored.
+  const double factor =
+      conversion.factor + (before.wavenumber == 0 ? conversion.mean_matrix[1][1] : 0);
+  return reduced(phase + after.wavenumber * conversion.inherited.first_x,
+                 factor * before.amplitude * after.amplitude < 0);
+}
+
+// An earlier release may have expected other speeds of the same case.
+Case with_speeds_renewed(Case settings) {
+  expect_velocities(settings);
+  return settings;
+}
+
+Conversion between_speeds(Case parent, double time, const Case& child,
+                          const std::function<double()>& bulk_velocity) {
+  if (bulk_velocity && child.flow.bulk_velocity && !parent.flow.bulk_velocity &&
+      has_laminar_speed(parent, time, bulk_velocity()))
+    parent.initial.kind = StartKind::laminar;
+  Conversion conversion = between_histories(parent, time, child, driven_as_at(child, 0));
+  if (!inherits_pulsation(parent, child) || share_pulsation(parent, child)) return conversion;
+  const double phase = next_pulsation_phase(parent, time, child, conversion);
+  return between_histories(parent, time, child, flow_at_phase(child, phase, time));
+}
+
+// A ratio. It leaves out the pulsation, which may take the flow rate through 0.
+double excess_over_flow_rate(const Conversion& conversion, double bulk, const Case& child) {
+  return (bulk - first_pulse_of_bulk(child) + conversion.through[0]) / through_flow(child)[0];
 }
 
 bool same_but_for_capitals(std::string_view a, std::string_view b) {
@@ -291,34 +321,30 @@ bool same_but_for_capitals(std::string_view a, std::string_view b) {
 
 MILLRACE_JSON(StokesLayer, amplitude, phase, frequency_over_viscosity, wavenumber, drift,
               is_pulsation)
-MILLRACE_JSON(WayBack, time, changes)
 MILLRACE_JSON(Conversion, factor, to_phase_0, mean_matrix, walls_before, uniform, sliding, through,
-              stokes_layers, shift, shift_in_z, stored_as)
+              stokes_layers, shift, shift_in_z, stored_as, inherited)
 
 Conversion conversion_between(const Case& parent, double time, double first_x, const Case& child,
-                              double first_z, const WayBack& way_back, bool keeps_place) {
-  const bool goes_back = can_take(way_back, parent, time, child);
-  const double time_of_means = goes_back ? way_back.time : time;
-  Conversion conversion =
-      child.initial.scale ? Conversion{} : between_histories(parent, time_of_means, child);
-  if (goes_back) conversion.to_phase_0 = way_back.changes;
-  meet_place_and_walls(parent, has_wall_wave(parent) ? time : time_of_means, {first_x, first_z},
-                       keeps_place, child, conversion);
-  meet_pulsation(parent, time_of_means, child, conversion);
+                              double first_z, const std::function<double()>& bulk_velocity) {
+  Conversion conversion;
+  if (!child.initial.scale)
+    conversion = between_speeds(with_speeds_renewed(parent), time, with_speeds_renewed(child),
+                                bulk_velocity);
+  const double begin = meet_place(parent, {first_x, first_z}, child, conversion);
+  Phases& phases = conversion.inherited.phases;
+  if (inherits_pulsation(parent, child))
+    phases.pulsation = next_pulsation_phase(parent, time, child, conversion);
+  if (inherits_oscillation(parent, child))
+    phases.oscillation = next_oscillation_phase(parent, time, begin, child, conversion);
   return conversion;
 }
 
 Conversion conversion_of_foreign(const Grid& from, double first_x, double first_z,
                                  const Case& child) {
   const terms::Traits traits = terms::traits_of(child);
-  Conversion conversion{
-      .shift = shift_into_place(first_x, from.lx, from.dx(), traits.tied_in_x),
-      .shift_in_z = shift_into_place(first_z, from.lz, from.dz(), traits.tied_in_z)};
-  if (!traits.tied_in_x && has_wall_wave(child)) {
-    const double wavenumber = child.walls.oscillation->wavenumber;
-    conversion.shift = shift_onto_wave(-wavenumber * first_x, wavenumber, conversion.shift);
-  }
-  return conversion;
+  const bool is_tied = traits.tied_in_x || has_wall_wave(child);
+  return {.shift = shift_into_place(first_x, from.lx, from.dx(), is_tied),
+          .shift_in_z = shift_into_place(first_z, from.lz, from.dz(), traits.tied_in_z)};
 }
 
 std::vector<std::string> scalar_names(const Case& settings) {
@@ -350,11 +376,7 @@ bool has_wall_wave(const Case& settings) {
 }
 
 bool phase_depends_on_time(const Case& parent, const Case& child) {
-  return walls_oscillate_alike(parent, child) || share_pulsation(parent, child);
-}
-
-bool can_estimate_pulsation(const Case& parent, double time, const Case& child) {
-  return !resonates_unsettled(parent, time, time) && !resonates_unsettled(child, 0, time);
+  return inherits_oscillation(parent, child) || inherits_pulsation(parent, child);
 }
 
 bool factor_depends_on_time(const Case& parent, const Case& child) {
@@ -380,17 +402,22 @@ bool is_held_to_flow_rate(const Case& child) {
          norm(sliding_velocity(child)) < std::abs(through_flow(child)[0]);
 }
 
+double share_within_flow_rate(const Conversion& conversion, double bulk, const Case& child) {
+  const double share =
+      (through_flow(child)[0] + first_pulse_of_bulk(child) - conversion.through[0]) / bulk;
+  return excess_over_flow_rate(conversion, bulk, child) > kMostExcess && share > 0 && share < 1
+             ? share
+             : 1;
+}
+
 Conversion within_flow_rate(Conversion conversion, double bulk, const Grid& from,
                             const Case& child) {
-  constexpr double kMostExcess = 1.25;  // more than a turbulent flow misses its expected speed by
-  for (const StokesLayer& layer : conversion.stokes_layers)
-    if (layer.is_pulsation) bulk += layer.amplitude * portable::sin(layer.phase);
-  const double wanted = through_flow(child)[0];
-  const double excess = (bulk + conversion.through[0]) / wanted;
-  const double share = (wanted - conversion.through[0]) / bulk;
+  const double share = share_within_flow_rate(conversion, bulk, child);
+  const double wanted = through_flow(child)[0], steady = bulk - first_pulse_of_bulk(child);
   // No scaling helps a flow that runs the other way, so the parabola makes up the difference.
-  if (bulk * wanted < 0 && excess < 1 / kMostExcess) conversion.through[0] = wanted - bulk;
-  if (!(excess > kMostExcess && share > 0 && share < 1)) return conversion;
+  if (steady * wanted < 0 && excess_over_flow_rate(conversion, bulk, child) < 1 / kMostExcess)
+    conversion.through[0] = wanted - steady;
+  if (share == 1) return conversion;
   const bool has_two_walls = from.y_faces.back() > 0;
   for (const int n : {0, 1}) {
     if (has_two_walls)
@@ -400,8 +427,6 @@ Conversion within_flow_rate(Conversion conversion, double bulk, const Grid& from
     for (double& entry : conversion.mean_matrix[n]) entry *= share;
   }
   conversion.factor *= share;
-  for (std::size_t n = 0; n < conversion.stokes_layers.size(); n += 2)
-    conversion.stokes_layers[n].amplitude *= share;
   return conversion;
 }
 

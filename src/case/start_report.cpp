@@ -54,34 +54,26 @@ void tell_of_additions(const Conversion& c, const Case& child, Sentences& change
   tell(c.through, "A parabola is added, with a mean of {}");
 }
 
-void tell_of_place_and_phase(const Conversion& c, const Grid& from, const Case& child,
-                             Sentences& changes) {
-  const bool follows_wave =
-      has_wall_wave(child) && std::ranges::all_of(c.stokes_layers, &StokesLayer::is_pulsation);
+void tell_of_place(const Conversion& c, const Grid& from, Sentences& changes) {
   // A grid moves with its flow. To roll whole cells back changes neither a value nor its place.
-  const bool is_rolled = std::abs(std::remainder(c.shift / from.dx(), 1)) < kPositionRounding;
-  if (c.shift != 0 && (has_wall_wave(child) || !is_rolled))
-    changes.push_back(fmt::format("It is moved by {:.4g} along x, {}", -c.shift,
-                                  follows_wave ? "onto the walls' wave" : "into the walls' frame"));
+  if (!(std::abs(std::remainder(c.shift / from.dx(), 1)) < kPositionRounding))
+    changes.push_back(
+        fmt::format("It is moved by {:.4g} along x, into the walls' frame", -c.shift));
   if (c.shift_in_z != 0)
     changes.push_back(
         fmt::format("It is moved by {:.4g} along z, as its coordinates say", -c.shift_in_z));
-  if (!c.to_phase_0.empty())
-    changes.emplace_back("Its mean profile is taken back to the pulsation's latest phase 0");
-  for (std::size_t n = 0; n + 1 < c.stokes_layers.size(); n += 2) {
-    StokesLayer undone = c.stokes_layers[n];
-    undone.amplitude = -undone.amplitude;
-    if (undone == c.stokes_layers[n + 1] || (undone.is_pulsation && !c.to_phase_0.empty()))
-      continue;
-    if (undone.is_pulsation && undone.amplitude == 0 && c.stokes_layers[n + 1].amplitude == 0)
-      changes.emplace_back(
-          "The pulsation's phase is not met, since its swing near the inertial period is unknown");
-    else
-      changes.emplace_back(
-          undone.is_pulsation
-              ? "The pulsation's part of its mean profile is exchanged for that of time 0"
-              : "Its laminar Stokes layer is exchanged for the new walls' at time 0");
-  }
+}
+
+void tell_of_phases(const Phases& inherited, const Case& child, Sentences& changes) {
+  const auto tell = [&](std::string_view drive, std::optional<double> Phases::*own) {
+    if (const auto& given = origins_of(child).given.*own)
+      changes.push_back(fmt::format(
+          "{} begins at the case's phase, {:.4g}, whatever the field's is", drive, *given));
+    else if (const auto& phase = inherited.*own)
+      changes.push_back(fmt::format("{} goes on from the field's phase, {:.4g}", drive, *phase));
+  };
+  tell("The pulsation", &Phases::pulsation);
+  tell("The walls' oscillation", &Phases::oscillation);
 }
 
 void tell_of_grid(const Grid& from, const Grid& to, Sentences& changes) {
@@ -106,15 +98,19 @@ void tell_of_grid(const Grid& from, const Grid& to, Sentences& changes) {
 
 }  // namespace
 
-MILLRACE_JSON(StartReport, scale, changes, is_converted)
+MILLRACE_JSON(StartReport, scale, changes, is_converted, inherited)
 
 StartReport report_on(const Conversion& conversion, const Grid& from, const Case& child) {
   StartReport report{std::abs(conversion.factor) * child.initial.scale.value_or(1)};
   tell_of_speed(conversion, report.changes);
   tell_of_turn(conversion, report.changes);
   tell_of_additions(conversion, child, report.changes);
-  tell_of_place_and_phase(conversion, from, child, report.changes);
+  tell_of_place(conversion, from, report.changes);
+  if (!conversion.to_phase_0.empty() || !conversion.stokes_layers.empty())
+    report.changes.emplace_back("It is brought to phase 0 of its periodic drives");
   report.is_converted = !report.changes.empty();
+  report.inherited = conversion.inherited;
+  tell_of_phases(conversion.inherited.phases, child, report.changes);
   if (child.initial.scale.value_or(1) != 1)
     report.changes.push_back(
         fmt::format("Its velocities are multiplied by initial.scale = {}", *child.initial.scale));
@@ -126,10 +122,12 @@ StartReport report_on_branch(const Conversion& conversion, const Case& parent, c
                              std::optional<double> bulk_velocity) {
   StartReport report = report_on(conversion, parent.grid, child);
   if (!is_held_to_flow_rate(child)) return report;
+  Case heir = child;
+  inherit(conversion.inherited, heir);
   if (!bulk_velocity && !Drives::acts(parent)) bulk_velocity = parent.flow.bulk_velocity;
   if (const auto [of_u, of_w] = conversion.mean_matrix[0]; bulk_velocity && of_w == 0) {
     const double bulk = (conversion.factor + of_u) * (*bulk_velocity - conversion.walls_before[0]);
-    return report_on(within_flow_rate(conversion, bulk, parent.grid, child), parent.grid, child);
+    return report_on(within_flow_rate(conversion, bulk, parent.grid, heir), parent.grid, child);
   }
   report.scale.reset();
   report.changes.emplace_back(

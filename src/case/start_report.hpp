@@ -10,6 +10,7 @@ struct StartReport {
   std::optional<double> scale = 1;
   std::vector<std::string> changes;  // sentences without a full stop; none if it is taken as it is
   bool is_converted = false;  // its velocities change by more than initial.scale and the grid ask
+  Inheritance inherited;
   bool operator==(const StartReport&) const = default;
 };
 

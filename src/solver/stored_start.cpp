@@ -51,8 +51,8 @@ void give_stored(const Simulation::TakeField& take, const Assignment& assignment
                                          ? shared_means(arrays, field.grid.ny(), team)
                                          : std::vector<InPlane>();
   if (!means.empty() && is_held_to_flow_rate(settings))
-    conversion = within_flow_rate(conversion, converted_bulk(conversion, field, means), field.grid,
-                                  settings);
+    conversion = within_flow_rate_if_bent(conversion, converted_bulk(conversion, field, means),
+                                          field.grid, settings);
   Converted converted(arrays, field.grid, settings.grid, field.frame_velocity, conversion, [&] {
     if (means.empty()) fail("{} has no plane_means", start.id.text());
     return std::vector(means);

@@ -59,47 +59,18 @@ def test_a_flow_keeps_its_place_on_the_walls_wave(follow, period, child):
         assert after["wall_power"] == pytest.approx(before["wall_power"], rel=2e-3)
 
 
-@pytest.mark.parametrize("rate, wavenumber", [(2.0, 1.0), (1.0, 2.0)])
-def test_a_flow_gets_the_layer_of_its_new_wave_and_drive(follow, case, tmp_path, rate, wavenumber):
-    def tables(rate, wavenumber):
-        return {**oscillating(period=2.0, wavenumber=wavenumber), "initial": {"kind": "laminar"},
-                "flow": {"viscosity": 0.1, "bulk_velocity": rate},
-                "grid": GRID | {"cells": [32, 24, 8]}}
-
-    def wave_in(field):
-        return field["w"][:, 0] @ np.exp(1j * np.outer(field["x"][:], [1, 2])) / 16
-
-    child = tables(rate, wavenumber)
-    millrace("run", case(**child, time={"steps": 800, "dt": 0.02}), "--out", tmp_path / "whole")
-    _, starts = follow(tables(1.0, 1.0) | {"time": {"steps": 830, "dt": 0.02}}, child)
-    with h5py.File(tmp_path / "whole/final.h5") as file:
-        for after in starts:
-            assert np.abs(wave_in(after) - wave_in(file)).max() < 0.02
-
-
-@pytest.mark.parametrize("steps", [400, pytest.param(450, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the layer was carried by another phase's flow"))])
+@pytest.mark.parametrize("steps", [400, 450])
 def test_a_waves_layer_meets_the_phase_of_a_pulsation(tmp_path, steps):
-    """The first is after a whole number of periods, as the manual advises."""
     tables = {**oscillating(period=2.0, wavenumber=1.0), "grid": GRID | {"cells": [32, 24, 4]},
               "flow": {"viscosity": 0.1, "bulk_velocity": 1.0,
                        "pulsation": {"amplitude": 0.5, "period": 4.0}}}
     whole, _ = (final_field(tmp_path / name, **tables, initial={"kind": "laminar"},
                             time={"steps": count, "dt": 0.04})
                 for name, count in (("whole", 500), ("parent", steps)))
-    child = final_field(tmp_path / "child", **tables, **FROM_PARENT)
+    child = final_field(tmp_path / "child", **tables | FROM_PARENT | {
+        "time": {"steps": 500 - steps, "dt": 0.04}})
     waves = [field["w"][:, 0] @ np.exp(1j * field["x"]) / 16 for field in (whole, child)]
-    assert np.abs(waves[1] - waves[0]).max() < 0.02
-
-
-def test_a_flow_over_oscillating_walls_is_brought_to_their_first_phase(follow, tmp_path):
-    tables = {**oscillating(period=2.0), "flow": {"re_bulk": 20}, "initial": {"kind": "laminar"},
-              "grid": {**GRID, "cells": [8, 24, 8]}}
-    _, children = follow({**tables, "time": {"steps": 1030, "dt": 0.02}}, {})
-    root = np.sqrt(1j * np.pi * 20)
-    for after in children:
-        exact = 0.5 * (np.cosh(root * after["y"]) / np.cosh(root)).imag
-        assert np.abs(after["w"].mean((1, 2)) - exact).max() < 0.01
+    assert np.abs(waves[1] - waves[0]).max() < 1e-6
 
 
 def parts(field):
@@ -214,87 +185,6 @@ def test_a_job_may_be_cut_short_of_its_statistics(case, tmp_path):
 LAMINAR = {"flow": {"viscosity": 0.05, "bulk_velocity": 1.0}, "initial": {"kind": "laminar"}}
 
 
-@pytest.mark.parametrize("source", [np.ones((1, 32)), np.eye(32)[:1]], ids=["even", "in_place"])
-@pytest.mark.parametrize("drive", [1.0, -1.0])
-def test_a_flow_with_a_map_goes_on_in_the_phase_of_its_wave(follow, tmp_path, source, drive):
-    def wave(sign):
-        return {**oscillating(period=4.0, wavenumber=sign), "scalars": [{"name": "c"}],
-                "flow": {"viscosity": 0.05, "bulk_velocity": sign},
-                "forces": [{"path": write(tmp_path / "a.h5", source=source)}]}
-
-    # After a quarter of a period, the wave has moved on by 8 cells.
-    before, starts = follow({**LAMINAR, **wave(1.0), "time": {"steps": 1025, "dt": 0.04}},
-                            wave(drive), turn_round=True)
-    in_phase = np.roll(before["w"], -8, axis=2)[..., ::int(drive)]
-    for after in starts:
-        x = after["x"] - drive * before["x_face"][0]
-        wanted = [np.interp(x, after["x"], line, period=2 * np.pi) for line in in_phase[:, 0]]
-        assert after["w"][:, 0] == pytest.approx(np.array(wanted), abs=0.01)
-
-
-@pytest.mark.parametrize("drive", [{"bulk_velocity": 1.0}, {"pressure_gradient": 0.15}])
-def test_a_pulsating_flow_goes_on_in_the_phase_of_time_0(follow, case, tmp_path, drive):
-    flow = {"viscosity": 0.05, **drive, "pulsation": {"amplitude": 0.6, "period": 4.0}}
-    tables = {**LAMINAR, "grid": {**GRID, "cells": [12, 24, 12]}, "flow": flow}
-    millrace("run", case(**tables, time={"steps": 1200, "dt": 0.05}), "--out", tmp_path / "whole")
-    with h5py.File(tmp_path / "whole/final.h5") as file:
-        whole_period = file["u"][:]
-    for start in follow({**tables, "time": {"steps": 1230, "dt": 0.05}}, {})[1]:
-        assert start["u"] == pytest.approx(whole_period, abs=0.01)
-
-
-def pulsed(gradient, amplitude, period, **flow):
-    return {"flow": {"pressure_gradient": gradient, **flow,
-                     "pulsation": {"amplitude": amplitude, "period": period}}}
-
-
-CANOPY = {"canopy": {"height": 0.3, "drag": 3.0}}
-
-
-@pytest.mark.parametrize("tables, periods, miss", [
-    (CANOPY | pulsed(0.0, 0.03, 400.0, viscosity=4e-4), 1, 0.6),
-    (CANOPY | pulsed(0.001, 0.03, 400.0, viscosity=4e-4), 1, 0.6),
-    (LAMINAR | pulsed(0.003, 0.001, 600.0, viscosity=1e-3), 2, 0.01),
-    (LAMINAR | pulsed(0.1, 0.2, 20.0, viscosity=0.05, rotation=[0.0, 0.1, 0.0]), 3, 0.02),
-    (LAMINAR | {"flow": {"viscosity": 0.05, "bulk_velocity": 1.0, "rotation": [0.0, -0.3, 0.0],
-                         "pulsation": {"amplitude": 0.5, "period": 20.0}}}, 3, 0.02)])
-def test_a_branch_has_the_bulk_velocity_of_phase_0(case, tmp_path, tables, periods, miss):
-    """A tide over the canopy is 0.9 from it at first. `miss` is for a field of 0.4.0, which has no
-    record of that phase, so that its friction must be foreseen."""
-    def bulk_after(name, **own):
-        grid = {"size": [3.0, 1.0, 2.0], "cells": [8, 16, 8], "stretch": 1.5}
-        millrace("run", case(**tables | own, grid=grid, walls={"top": "free-slip"}),
-                 "--out", tmp_path / name)
-        with h5py.File(tmp_path / name / "final.h5") as file:
-            return [file[each][:].mean((1, 2)) @ np.diff(file["y_face"]) for each in "uw"]
-
-    period = tables["flow"]["pulsation"]["period"]
-    in_phase = bulk_after("parent", time={"end_time": periods * period})
-    bulk_after("parent", time={"end_time": (periods + 0.5) * period})
-    start = {"kind": "file", "path": str(tmp_path / "parent/final.h5")}
-    assert bulk_after("child", time=ONE_STEP, initial=start) == pytest.approx(
-        in_phase, abs=min(miss, 0.02))
-    with h5py.File(start["path"], "a") as file:
-        file.attrs.pop("to_phase_0", None)
-    assert bulk_after("older", time=ONE_STEP, initial=start) == pytest.approx(in_phase, abs=miss)
-
-
-@pytest.mark.parametrize("tables", [
-    CANOPY | pulsed(0.01, 0.3, 2.0, viscosity=1e-3),
-    pulsed(0.0, 0.3, 2.0, viscosity=1e-3, rotation=[0.0, np.pi / 2, 0.0])
-    | {"initial": {"kind": "rest"}},
-    LAMINAR | oscillating(period=0.4) | pulsed(0.15, 0.3, 2.0, viscosity=0.05)],
-    ids=["canopy", "inertial", "walls"])
-def test_a_branch_has_the_mean_profile_that_its_parent_had_at_phase_0(
-        follow, case, tmp_path, tables):
-    tables = tables | {"grid": GRID | {"cells": [12, 24, 12]}}
-    millrace("run", case(**tables, time={"steps": 400, "dt": 0.01}), "--out", tmp_path / "whole")
-    with h5py.File(tmp_path / "whole/final.h5") as file:
-        wanted, _ = parts({name: file[name][:] for name in "uvw"})
-    for start in follow(tables | {"time": {"steps": 510, "dt": 0.01}}, {})[1]:
-        assert np.abs(parts(start)[0] - wanted).max() < 2e-3
-
-
 HILLS = {**LAMINAR, "surface": {"shape": "sinusoid", "height": 0.3, "spacing": [2 * np.pi, 3.0]}}
 
 
@@ -377,17 +267,16 @@ def test_a_puff_that_is_added_to_an_own_field_lies_where_its_x_says(case, tmp_pa
     assert place_of(begun["c"].mean((0, 1)), begun["x"], 2 * np.pi) == pytest.approx(1, abs=0.11)
 
 
-def test_a_stokes_layer_is_exchanged_in_a_mirrored_profile(follow):
+def test_the_walls_follow_a_stokes_layer_that_is_mirrored(follow):
     def tables(rotation):
         return {**oscillating(period=2.0), "grid": GRID | {"cells": [8, 24, 8]},
                 "flow": wind(1, 0, rotation)["flow"] | {"viscosity": 0.1}}
 
-    _, starts = follow(tables(1e-9) | {"initial": {"kind": "laminar"},
-                                       "time": {"steps": 825, "dt": 0.02}}, tables(-1e-9))
-    root = np.sqrt(1j * np.pi * 10)
+    before, starts = follow(tables(1e-9) | {"initial": {"kind": "laminar"},
+                                            "time": {"steps": 815, "dt": 0.02}}, tables(-1e-9))
     for after in starts:
-        exact = 0.5 * (np.cosh(root * after["y"]) / np.cosh(root)).imag
-        assert np.abs(after["w"].mean((1, 2)) - exact).max() < 0.01
+        assert np.abs(after["w"] + before["w"]).max() < 1e-6
+        assert after["wall_power"] == pytest.approx(before["wall_power"], rel=1e-4)
 
 
 def test_a_branch_is_judged_by_the_way_that_its_parent_flows_in_the_end(cluster, case):
@@ -429,25 +318,17 @@ def over_a_wave(wavenumber, **more):
 FROM_PARENT = {"initial": {"kind": "file", "path": "parent/final.h5"}, "time": ONE_STEP}
 
 
-def test_half_a_wave_is_not_laid_in_a_box_that_is_then_repeated(tmp_path):
-    forces = [{"path": write(tmp_path / "a.h5", force_x=1e-9 * np.eye(4, 32))}]
-    final_field(tmp_path / "parent", **over_a_wave(1.0, forces=forces, time={"end_time": 4.6}))
-    child = final_field(tmp_path / "child", **over_a_wave(0.5, forces=forces, **FROM_PARENT))
-    assert np.abs(child["w"].mean((1, 2))).max() < 1e-3
-
-
 @pytest.mark.parametrize("wavenumber, waves, rate", [
-    (-1.0, 1, 1.0), (0.5, 1, 1.0), (1.0, 1, -1.0), (0.8, 1, 1.0), (1.25, 3, 1.0), (0.5, 2, 1.0)])
-def test_a_branch_has_the_layer_of_a_reversed_or_longer_wave(
+    (-1.0, 1, 1.0), (1.0, 1, -1.0), (0.8, 1, 1.0), (0.9, 2, 1.0)])
+def test_a_reversed_or_longer_wave_begins_where_the_fields_layer_lies(
         follow, tmp_path, wavenumber, waves, rate):
     tables = over_a_wave(wavenumber, flow=LAMINAR["flow"] | {"bulk_velocity": rate})
     tables["grid"]["size"][0] *= waves
     tables["grid"]["cells"] = [32 * waves, 24, 8]
-    settled = final_field(tmp_path / "settled", **tables, time={"steps": 300, "dt": 0.04})
-    _, children = follow(over_a_wave(1.0, time={"end_time": 12.6}), tables, turn_round=True)
-    wanted, *found = (field["w"][:, 0] @ np.exp(1j * wavenumber * field["x"]) / (16 * waves)
-                      for field in (settled, *children))
-    assert np.abs(found - wanted).max() < 0.02
+    parent = over_a_wave(1.0, time={"end_time": 12.6})
+    before, children = follow(parent, tables, turn_round=True)
+    for after in children:
+        assert after["wall_power"] == pytest.approx(before["wall_power"], rel=0.01)
 
 
 def test_a_puff_that_is_added_over_a_wall_wave_lies_where_its_x_says(tmp_path):
@@ -459,10 +340,8 @@ def test_a_puff_that_is_added_over_a_wall_wave_lies_where_its_x_says(tmp_path):
     assert place_of(child["c"][12, 0], child["x"], 2 * np.pi) == pytest.approx(1, abs=0.11)
 
 
-@pytest.mark.parametrize("steps", [100, pytest.param(122, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing tells it from the flow, which is moved"))])
+@pytest.mark.parametrize("steps", [100, 122])
 def test_a_jet_over_a_wall_wave_lies_where_its_x_says(tmp_path, steps):
-    """The first is after a whole number of periods, as the manual advises."""
     final_field(tmp_path / "parent", **over_a_wave(1.0, time={"steps": steps, "dt": 0.04}))
     with h5py.File(tmp_path / "parent/final.h5", "a") as file:
         file["w"][12] += 0.5 * np.cos(file["x"][:] - 1)
@@ -489,11 +368,3 @@ def test_a_jet_that_is_added_to_an_own_field_lies_where_its_x_says(case, tmp_pat
     millrace("run", case(**LAMINAR | start, grid=GRID, time=ONE_STEP), "--out", tmp_path / "child")
     with h5py.File(tmp_path / "child/final.h5") as file:
         assert place_of(file["w"][12, 0], file["x"][:], 2 * np.pi) == pytest.approx(1, abs=0.11)
-
-
-def test_a_plan_promises_no_phase_that_only_a_record_could_meet(cluster, case):
-    tables = pulsed(0.01, 0.3, 2.0, viscosity=1e-3, rotation=[0.0, np.pi / 2, 0.0])
-    parent = cluster.submit(case(**tables, time=ONE_STEP))
-    said = cluster.command("plan", case(**tables, initial={"kind": "job", "job": parent})).stdout
-    assert "only if its job has recorded that phase" in " ".join(said.split())
-    cluster.wait_for(parent)

@@ -71,13 +71,13 @@ def swinging(wavenumber):
             "walls": {"oscillation": {"amplitude": 0.5, "period": 3.0, "wavenumber": wavenumber}}}
 
 
-def test_a_job_that_waits_is_told_that_it_will_meet_the_walls_phase(start_cluster, case, tmp_path):
+def test_a_job_that_waits_is_told_that_it_inherits_the_walls_phase(start_cluster, case, tmp_path):
     cluster = start_cluster(workers=1)
     for walls in swinging(0), swinging(np.pi):
         parent = cluster.submit(case(**walls, time={"steps": 10**9}))
         path = case(**walls, time=ONE_STEP, initial={"kind": "job", "job": parent})
         said = millrace("submit", path, "--after", parent, "--cluster", tmp_path / "cluster").stderr
-        assert "converted: it is brought to the walls' phase" in said
+        assert "goes on from the field's" in said and "converted" not in said
 
 
 @pytest.mark.parametrize("parent, child, words", [
@@ -87,8 +87,8 @@ def test_a_job_that_waits_is_told_that_it_will_meet_the_walls_phase(start_cluste
     (wind(1, 0), wind(1, 0, -0.1), ["mirrored"]),
     (sliding(1), sliding(1) | {"walls": {"top_velocity": [2, 0]}}, ["adding (u, w) = (1, 0)"]),
     (sliding(1), sliding(1, 0.003), ["parabola"]),
-    (swinging(0), swinging(0), ["Stokes layer"]),
-    (swinging(np.pi), swinging(np.pi), ["onto the walls' wave"]),
+    (swinging(0), swinging(0), ["goes on from the field's phase"]),
+    (swinging(np.pi), swinging(np.pi), ["goes on from the field's phase"]),
     ({"grid": GRID}, {"grid": {**GRID, "size": [8.8, 2.0, 2.0], "cells": [24, 24, 16]}},
      ["from 16 x 24 x 16 cells", "repeated 2 times along x", "multiplied by 1.1"])])
 def test_a_run_tells_and_records_each_change_to_a_files_field(

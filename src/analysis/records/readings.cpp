@@ -1,4 +1,5 @@
 #include "analysis/records/readings.hpp"
+#include "case/phases.hpp"
 
 namespace millrace::inline analysis {
 
@@ -83,8 +84,7 @@ class Readings::Reading {
 };
 
 Readings::Readings(const Case& settings, double time)
-    : settings_(settings),
-      moved_(std::fmod(settings.flow.frame_velocity * time, settings.grid.lx)) {}
+    : settings_(settings), moved_(std::fmod(first_x_at(settings, time), settings.grid.lx)) {}
 
 bool Readings::has_part(Range cells, double x) const {
   for (const Variable variable : kVariables) {

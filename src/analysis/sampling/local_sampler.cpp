@@ -249,7 +249,8 @@ void LocalSampler::keep(const View& lines, Index j, double time, const ScalarLev
       static_cast<double>(grid.nx * grid.nz) /
       static_cast<double>(columns_ * shape_.places.z.size());  // in each of `lines`
   const double first_x = wanted.keeps_x ? 0 : terms::distance_travelled(settings_, time);
-  const double of_time = std::fmod(time, wanted.period) / wanted.period;
+  const double of_time = std::fmod(time, wanted.period) / wanted.period +
+                         first_phase_of(wanted, settings_) / (2 * std::numbers::pi);
   const Index all_tones = 2 * shape_.tones - 1, all_powers = 2 * shape_.powers - 1;
   const auto tones = tones_at(settings_, time, all_tones);
   struct Entry {

@@ -3,7 +3,6 @@
 
 #include "analysis/statistics/convergence.hpp"
 #include "base/bytes.hpp"
-#include "case/phase_layers.hpp"
 
 namespace millrace::inline analysis {
 
@@ -17,16 +16,12 @@ struct ObservedSummary {
   bool was_rounded = true;
   // Of the local averages, if the planes have converged, for readers who cannot afford their sums.
   std::vector<Shortfall> shortfalls;
-  // A PhaseKeeper's. The means are in the computing frame.
-  std::vector<InPlane> means_at_phase_0;
-  WayBack way_back;
 
   Bytes encoded() const;
   // Refuses a newer format.
   static ObservedSummary decoded(ByteView bytes);
   // Its `was_rounded`, in any format.
   static bool says_rounded(ByteView bytes);
-  static WayBack way_back_in(ByteView bytes);  // likewise
 };
 
 }  // namespace millrace::inline analysis

@@ -2,7 +2,6 @@
 
 #include "base/json.hpp"
 #include "case/case_file.hpp"
-#include "case/reached_flow.hpp"
 #include "case/snapshot_times.hpp"
 
 namespace millrace::inline cli {
@@ -21,25 +20,16 @@ Case parent_of(Client& client, const Case& child) {
 
 StartReport foresee_branch(const Case& parent, const Case& child) {
   const double time = time_in_parent(child).value_or(parent.time.end_time.value_or(0));
-  Conversion conversion =
-      share_pulsation(parent, child)
-          ? conversion_between(without_pulsation(parent), time, 0, without_pulsation(child))
-          : conversion_between(parent, time, 0, child);
+  Conversion conversion = conversion_between(parent, time, 0, child);
   // The time of a step is not known ahead.
   const bool is_at_a_step = child.initial.step || parent.time.steps;
   if (time_in_parent(child) || !is_at_a_step || !factor_depends_on_time(parent, child))
     require_stated_turn(conversion, child);
-  conversion.shift = 0;
-  conversion.stokes_layers.clear();
+  conversion.inherited = {};
   StartReport report = report_on_branch(conversion, parent, child);
-  if (phase_depends_on_time(parent, child)) {
-    report.changes.push_back(
-        fmt::format("It is brought to the {} phase at time 0",
-                    share_pulsation(parent, child) ? "pulsation's" : "walls'"));
-    if (share_pulsation(parent, child) && !can_estimate_pulsation(parent, time, child))
-      report.changes.back() += ", but only if its job has recorded that phase";
-    report.is_converted = true;
-  }
+  if (phase_depends_on_time(parent, child))
+    report.changes.emplace_back(
+        "Each periodic drive whose phase is not given goes on from the field's");
   if (factor_depends_on_time(parent, child))
     report.changes.push_back(
         fmt::format("Its factor depends on its time, and is {:.4g} at time {:g}",

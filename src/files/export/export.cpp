@@ -3,6 +3,8 @@
 #include <fcntl.h>
 
 #include "base/json.hpp"
+#include "case/drives.hpp"
+#include "case/phases.hpp"
 #include "case/units.hpp"
 #include "files/export/average_files.hpp"
 #include "files/export/breaks.hpp"
@@ -104,6 +106,9 @@ void describe(hdf5::Writer& file, const JobResults& job) {
   file.set("lz", settings.grid.lz);
   file.set("viscosity", settings.flow.viscosity);
   file.set("expected_bulk_velocity", settings.flow.expected_bulk_velocity);
+  if (drives_of(settings).pulsation) file.set("pulsation_phase", pulsation_phase(settings));
+  if (settings.walls.oscillation) file.set("oscillation_phase", oscillation_phase(settings));
+  if (const double first_x = first_x_at(settings, 0); first_x != 0) file.set("first_x", first_x);
   file.label_with([&settings](const hdf5::Dataset& dataset, const std::string& path) {
     label_flow(dataset, path, settings);
   });

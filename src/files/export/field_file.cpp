@@ -4,6 +4,7 @@
 #include "base/build.hpp"
 #include "base/json.hpp"
 #include "base/wrong_bits.hpp"
+#include "case/phases.hpp"
 #include "files/export/additions.hpp"
 #include "files/export/aligned_cells.hpp"
 #include "files/export/field_arrays.hpp"
@@ -213,8 +214,6 @@ class FieldExport {
     file.set("whole_field", Index{selection_.written() == field_.grid.cells()});
     file.set("aligned", Index{aligned_});
     file.set("identity", identity());
-    if (const WayBack way_back = observed_in(save_).way_back; !way_back.changes.empty())
-      file.set("to_phase_0", Json{{"from_time", field_.time}, {"way", way_back}}.dump());
     std::string scalars;
     for (const ScalarSettings& scalar : job_.settings().scalars)
       scalars += (scalars.empty() ? "" : " ") + scalar.name;
@@ -227,7 +226,7 @@ class FieldExport {
   Axes add_axes(const hdf5::Writer& file, const std::string& group, const Box& region) const {
     const Grid& grid = field_.grid;
     const Box box = selection_.source_of(region);
-    const double moved = aligned_ ? 0 : field_.frame_velocity * field_.time;
+    const double moved = aligned_ ? 0 : first_x_at(job_.settings(), field_.time);
     std::vector<double> faces;
     for (Index j = box.y.begin; j < box.y.end; j += selection_.y_stride)
       faces.push_back(grid.y_faces[j]);

@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "base/error.hpp"
-#include "case/drives.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -55,8 +54,7 @@ std::vector<std::string> lost_parts(const Survey& survey, double through_walls,
         "root mean square",
         scale * survey.projection_change));
   const auto& rate = settings.flow.bulk_velocity;
-  if (rate && !drives_of(settings).pulsation &&
-      std::abs(survey.bulk_velocity - *rate / scale) > 10 * negligible)
+  if (rate && std::abs(survey.bulk_velocity - *rate / scale) > 10 * negligible)
     sentences.push_back(fmt::format("{:.3g} is added to u, to meet the flow rate",
                                     *rate - scale * survey.bulk_velocity));
   return sentences;

@@ -5,6 +5,7 @@
 
 #include "analysis/converted.hpp"
 #include "base/error.hpp"
+#include "case/drives.hpp"
 #include "case/idle_keys.hpp"
 #include "case/precision.hpp"
 #include "files/import/cans_evidence.hpp"
@@ -65,7 +66,9 @@ class CheckedField : public ArraySource {
         settings_(std::move(settings)),
         stored_(found.arrays, path),
         converted_(stored_, found.grid, settings_.grid, 0, found.conversion,
-                   [this] { return plane_means(); }) {}
+                   [this] { return plane_means(); }) {
+    inherit(found.conversion.inherited, settings_);
+  }
 
   const Grid& grid() const { return converted_.grid(); }
 
@@ -82,6 +85,8 @@ class CheckedField : public ArraySource {
       Survey survey = survey_of(found_.grid, converted);
       const FlowThroughWall upper =
           flow_through_wall(found_.grid, *found_.arrays, found_.grid.ny());
+      // It is judged against the flow rate without the pulsation, which may take that through 0.
+      survey.bulk_velocity -= first_pulse_of_bulk(settings_) / settings_.initial.scale.value_or(1);
       if (!may_be_unwritten("u")) survey.empty_share = 0;
       if (!found_.knows_its_case) require_flow_along_drive(survey, found_.grid, settings_);
       require_plausible(survey, settings_, found_.conversion.factor);

@@ -3,14 +3,13 @@
 #include <hdf5.h>
 
 #include <cmath>
+#include <numeric>
 #include <regex>
 
 #include "analysis/regrid.hpp"
 #include "base/error.hpp"
 #include "base/json.hpp"
 #include "case/case_file.hpp"
-#include "case/drives.hpp"
-#include "case/reached_flow.hpp"
 #include "case/relief.hpp"
 #include "case/scales.hpp"
 #include "case/start_frame.hpp"
@@ -174,30 +173,26 @@ class FieldFile : public StoredVelocity {
     if (H5Aexists(file_.id(), "case") <= 0 || !file_.number("millrace_format")) return std::nullopt;
     const auto text = file_.text("case");
     if (!text) fail("its attribute \"case\" is not text, so it cannot be converted from that case");
-    return parse_begun_case(*text, "its attribute \"case\"");
+    Case parent = parse_begun_case(*text, "its attribute \"case\"");
+    inherit({{file_.number("pulsation_phase"), file_.number("oscillation_phase")},
+             file_.number("first_x").value_or(0)},
+            parent);
+    return parent;
   }
 
-  Conversion conversion(const Grid& grid, const std::optional<Case>& parent, const Case& settings,
-                        std::vector<std::string>& remarks) const {
+  Conversion conversion(const Grid& grid, const std::optional<Case>& parent, const Case& settings) {
     const double first_x = origin_of(coordinates("x", "v", 2), coordinates("x_face", "u", 2));
     const double first_z = origin_of(coordinates("z", "v", 1), coordinates("z_face", "w", 1));
     if (parent) {
       const auto [time, doubt] = needs_time(*parent, settings) ? own_time(settings) : OwnTime{};
-      if (!doubt.empty()) {
-        const Case before = without_pulsation(*parent), after = without_pulsation(settings);
-        if (!share_pulsation(*parent, settings) || needs_time(before, after))
-          fail(
-              "the walls or the drive of its case change in time, and {}. Set initial.field_time "
-              "to the field's time",
-              doubt);
-        remarks.push_back(fmt::format(
-            "The pulsation's phase is not met, since {}; set initial.field_time to meet it",
-            doubt));
-        return conversion_between(before, 0, first_x, after, first_z);
-      }
+      if (!doubt.empty())
+        fail(
+            "the walls or the drive of its case change in time, and {}. Set initial.field_time "
+            "to the field's time",
+            doubt);
       if (has_wall_wave(*parent) && has_wall_wave(settings)) require_own_x(*parent, time, first_x);
       return conversion_between(*parent, time, first_x, settings, first_z,
-                                way_back(time, grid, *parent), has_added_scalar(*parent, settings));
+                                [&] { return rough_bulk_velocity(grid); });
     }
     if (settings.initial.field_time)
       fail("it carries no case of millrace's, so initial.field_time has no effect; remove it");
@@ -214,12 +209,15 @@ class FieldFile : public StoredVelocity {
   }
 
  private:
-  // One that its own case lacks was put there by a user, who has chosen its place.
-  bool has_added_scalar(const Case& parent, const Case& settings) const {
-    return std::ranges::any_of(settings.scalars, [&](const ScalarSettings& scalar) {
-      const auto name = stored_name_of(scalar, settings, names_for(scalar));
-      return name && std::ranges::count(parent.scalars, *name, &ScalarSettings::name) == 0;
-    });
+  // From one line along x at each height.
+  double rough_bulk_velocity(const Grid& grid) {
+    std::vector<double> line(grid.nx);
+    double sum = 0;
+    for (Index j = 0; j < grid.ny(); ++j) {
+      read("u", View::packed(line.data(), {{j, j + 1}, {0, 1}, {0, grid.nx}}));
+      sum += std::reduce(line.begin(), line.end()) * grid.dy(j);
+    }
+    return sum / (static_cast<double>(grid.nx) * height_of(grid));
   }
 
   // A library for netCDF leaves these marks, and millrace does not.
@@ -251,29 +249,11 @@ class FieldFile : public StoredVelocity {
     return {0, cause};
   }
 
-  // A field that was saved again may have another's attributes, or have been put on other cells.
-  WayBack way_back(double time, const Grid& grid, const Case& parent) const {
-    constexpr double kSamePhase = 1e-3;  // of a period
-    const auto text = file_.text("to_phase_0");
-    const auto& pulsation = drives_of(parent).pulsation;
-    if (!text || !pulsation || !same_positions(grid.y_faces, parent.grid.y_faces)) return {};
-    try {
-      const Json stored = Json::parse(*text);
-      const WayBack way = stored.at("way");
-      const double apart = std::abs(time - stored.at("from_time").get<double>());
-      return apart <= kSamePhase * pulsation->period && std::ssize(way.changes) == grid.ny()
-                 ? way
-                 : WayBack{};
-    } catch (const Json::exception&) {
-      fail("its attribute \"to_phase_0\" is not as millrace wrote it; remove it");
-    }
-  }
-
   // Unless it is aligned, a field's cells have moved with the frame. A series may keep the
   // coordinates of its first field for all.
   void require_own_x(const Case& parent, double time, double first_x) const {
     if (!is_saved_again() || file_.number("aligned") != 0) return;
-    const double moved = parent.flow.frame_velocity * time;
+    const double moved = first_x_at(parent, time);
     if (std::abs(std::remainder(first_x - moved, parent.grid.lx)) >
         rounding_of(parent.grid.dx(), moved))
       fail(
@@ -369,7 +349,7 @@ FoundField open_field_file(const Path& path, const Case& settings) {
     fail("it carries its own case, so initial.wall_velocity has no effect; remove it");
   const Grid grid = file->grid(settings.grid);
   std::vector<std::string> remarks;
-  const Conversion conversion = file->conversion(grid, parent, settings, remarks);
+  const Conversion conversion = file->conversion(grid, parent, settings);
   const std::vector<std::string> scalars = file->find_scalars(settings);
   std::ranges::move(unused_arrays(file->names_of_unused()), std::back_inserter(remarks));
   return {.grid = grid,

@@ -19,7 +19,7 @@ Case with_uniform_maps(const std::string& tables) {
     return NamedMaps{{path, CellMap({{0, 1}, {0, 1}, {0, 1}}, std::array{0.01F})}};
   };
   const std::string text =
-      "grid = { size = [6, 2, 3], cells = [8, 8, 8] }\ntime.steps = 1\nflow.viscosity = 1e-3\n";
+      "grid = { size = [6, 2, 3], cells = [16, 8, 12] }\ntime.steps = 1\nflow.viscosity = 1e-3\n";
   return parse_case(with_maps(text + tables, "a.toml", read), "a.toml");
 }
 
@@ -97,7 +97,53 @@ TEST(Branches, GoByTheDragThatTheParentHadThen) {
   };
   const Case grown = forest("[[5, 0], [5.001, 20]]"), bare = forest("0");
   EXPECT_NEAR(conversion_between(grown, 5.002, 0, bare).factor, 1, 0.02);
-  EXPECT_EQ(conversion_between(grown, 200, 0, bare), conversion_between(forest("20"), 0, 0, bare));
+  const Case rate = with_uniform_maps("flow.bulk_velocity = 1");
+  EXPECT_EQ(conversion_between(grown, 200, 0, rate), conversion_between(forest("20"), 0, 0, rate));
+}
+
+TEST(Branches, AreScaledByTheirDriveAndNotByTheirObstacles) {
+  constexpr std::array kObstacles{
+      "",
+      "forces = [{ path = 'quadratic_drag', factor = 20 }]",
+      "forces = [{ path = 'linear_drag', factor = 50 }]",
+      "canopy = { height = 0.5, drag = 3 }",
+      "turbines = [{ position = [1, 0, 1], diameter = 1.8, thrust_coefficient = 2 }]",
+      "surface = { shape = 'sinusoid', height = 0.5, spacing = [6, 0] }"};
+  const auto under = [](std::string_view drive, const char* obstacle) {
+    return with_uniform_maps(fmt::format("flow.{}\n{}", drive, obstacle));
+  };
+  for (const char* before : kObstacles)
+    for (const char* after : kObstacles) {
+      const Case parent = under("pressure_gradient = 0.01", before);
+      const Case child = under("pressure_gradient = 0.01", after);
+      EXPECT_THAT(report_on(conversion_between(parent, 9, 0, child), parent.grid, child).changes,
+                  testing::IsEmpty())
+          << before << " to " << after;
+      EXPECT_GT(conversion_between(parent, 9, 0, under("pressure_gradient = 1", after)).factor, 9)
+          << before << " to " << after;
+    }
+  const Case rate = under("bulk_velocity = 1", "");
+  for (const char* after : kObstacles)
+    EXPECT_EQ(conversion_between(rate, 9, 0, under("pressure_gradient = 0.01", after)).factor,
+              conversion_between(rate, 9, 0, under("pressure_gradient = 0.01", "")).factor);
+}
+
+TEST(Branches, AreHardlyScaledForAPulsationThatHardlyDiffers) {
+  for (const char* drive : {"bulk_velocity = 1", "pressure_gradient = 0.01"}) {
+    const auto pulsed = [&](double amplitude) {
+      return with_uniform_maps(fmt::format(
+          "flow.{}\nflow.pulsation = {{ amplitude = {}, period = 8 }}", drive, amplitude));
+    };
+    for (const double time : {9.0, 10.0, 13.0, 14.5})
+      EXPECT_NEAR(conversion_between(pulsed(0.5), time, 0, pulsed(0.501)).factor, 1, 0.01) << time;
+  }
+}
+
+TEST(Branches, AreNotScaledForSpeedsThatAnEarlierReleaseExpected) {
+  const Case child = with_uniform_maps("flow.pressure_gradient = 0.01");
+  Case parent = child;
+  parent.flow.expected_bulk_velocity *= 1.1;
+  EXPECT_EQ(conversion_between(parent, 9, 0, child).factor, 1);
 }
 
 TEST(MappedForces, AreExpectedToDriveAFlowWheneverTheyAct) {

@@ -76,7 +76,12 @@ TEST_P(EachMethod, TurbinesKeepTheirBitsThroughASaveAndAgreeOnAnyLayout) {
 
 TEST(Turbines, AStartFromTheirFlowKeepsEachWakeInItsPlace) {
   const Case farm = small_farm();
-  EXPECT_DOUBLE_EQ(conversion_between(farm, 10, 7.5, farm).shift, -1.5);
+  const Conversion same = conversion_between(farm, 10, 7.55, farm);
+  EXPECT_NEAR(same.shift - same.inherited.first_x, -1.55, 1e-12);
+  EXPECT_NEAR(std::remainder(same.shift, farm.grid.dx()), 0, 1e-12);
+  Case at_rest = farm;
+  at_rest.flow.frame_velocity = 0;
+  EXPECT_NEAR(conversion_between(farm, 10, 7.55, at_rest).shift, -1.55, 1e-12);
 }
 
 TEST(Turbines, AreStoredWithTheCaseOrRefusedWithTheCause) {

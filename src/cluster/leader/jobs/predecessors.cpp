@@ -1,6 +1,5 @@
 #include "cluster/leader/jobs/predecessors.hpp"
 
-#include "analysis/statistics/summary.hpp"
 #include "base/error.hpp"
 #include "case/idle_keys.hpp"
 #include "case/snapshot_times.hpp"
@@ -24,13 +23,18 @@ bool has_finished(const Job& job) {
   return job.life().is(Phase::finished) && job.durable->progress.life.is(Phase::finished);
 }
 
+std::optional<History> history_in(const DatasetHeader& save) {
+  try {
+    return decode_history(save.scalars.at("simulation")).history;
+  } catch (const std::exception&) {
+    return std::nullopt;  // a pack may bring any header
+  }
+}
+
 // That of the step which ended there, or else the longest that it can have been.
 double size_of_last_step(const DatasetHeader& save, const Case& settings) {
-  try {
-    return decode_history(save.scalars.at("simulation")).history.dt;
-  } catch (const std::exception&) {
-    return StepSize(settings).longest();  // a pack may bring any header
-  }
+  const auto history = history_in(save);
+  return history ? history->dt : StepSize(settings).longest();
 }
 
 // That of the first step which reached that time.
@@ -82,21 +86,21 @@ DatasetId parent_save(Cluster& cluster, const Case& child, std::optional<Index> 
                  *initial.step, steps, latest->step);
 }
 
-Conversion conversion_for(const Cluster& cluster, const JobSpec& spec) {
-  const Case& child = spec.settings;
+void convert(const Cluster& cluster, JobSpec& spec) {
+  Case& child = spec.settings;
   const Case& parent = cluster.jobs.at(child.initial.job).spec().settings;
   const auto& header = cluster.datasets.at(*spec.start).next.manifest.header;
-  const FieldInfo& field = header.field;
-  const Bytes* const observed = find(header.scalars, std::string("observers"));
-  const WayBack way_back = observed != nullptr && share_pulsation(parent, child)
-                               ? ObservedSummary::way_back_in(*observed)
-                               : WayBack{};
+  const double time = header.field.time;
+  std::function<double()> bulk_velocity;
+  if (const auto history = history_in(header))
+    bulk_velocity = [bulk = history->bulk_velocity] { return bulk; };
   Conversion conversion =
-      conversion_between(parent, field.time, field.frame_velocity * field.time, child, 0, way_back);
+      conversion_between(parent, time, first_x_at(parent, time), child, 0, bulk_velocity);
   for (const ScalarSettings& scalar : child.scalars)
     if (const auto name = stored_name_of(scalar, child, scalar_names(parent)))
       conversion.stored_as[scalar.array_name()] = ScalarSettings{*name}.array_name();
-  return conversion;
+  inherit(conversion.inherited, child);
+  spec.conversion = conversion;
 }
 
 void require_turn_of_branch(const Conversion& conversion, const Case& child,
@@ -134,7 +138,7 @@ void start_from_parent(Cluster& cluster, JobSpec& spec, std::optional<Index> sha
   spec.start = parent_save(cluster, child, shared);
   require_parent_whole(cluster, cluster.jobs.at(child.initial.job), *spec.start);
   require_fillable(cluster.datasets.at(*spec.start).next.manifest.header.field.grid, child.grid);
-  spec.conversion = conversion_for(cluster, spec);
+  convert(cluster, spec);
   const JobRecord& parent = *cluster.jobs.at(child.initial.job).durable;
   const SavePoint last = parent.progress.last_save();
   spec.start_report = report_on_branch(
@@ -152,7 +156,7 @@ void convert_earlier_branches(Cluster& cluster) {
     if (!parent || has_lost_case(*parent) || !cluster.datasets.contains(*spec.start)) continue;
     JobSpec converted = spec;
     try {
-      converted.conversion = conversion_for(cluster, spec);
+      convert(cluster, converted);
     } catch (const BadInput& error) {
       if (job.life().is_active()) halt(cluster, job, Phase::failed, error.what());
       continue;

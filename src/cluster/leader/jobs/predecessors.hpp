@@ -5,8 +5,8 @@
 
 namespace millrace::leader {
 
-// For a case of kind "job": sets the save that it starts from, and that save's conversion. Throws
-// BadInput if there is none.
+// For a case of kind "job": sets the save that it starts from, that save's conversion, and what the
+// case inherits from it. Throws BadInput if there is none.
 // In place of the latest save it takes that of the step `shared`, if the cluster still has it.
 void start_from_parent(Cluster& cluster, JobSpec& spec, std::optional<Index> shared = {});
 

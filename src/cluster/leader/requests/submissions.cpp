@@ -36,6 +36,7 @@ void choose_start(Cluster& cluster, const Request& request, JobSpec& spec) {
   if (!upload) fail<BadInput>("a case that starts from a file needs an upload of that file");
   spec.start = committed_upload(cluster, *upload, request.user, spec.settings);
   spec.start_report = report_in(request.body);
+  if (spec.start_report) inherit(spec.start_report->inherited, spec.settings);
 }
 
 // The name of a term in which a request differs from the one that made `first`, if any.

@@ -1,0 +1,66 @@
+# A branch inherits its phases
+
+## The problem
+
+A new job begins at time 0, and up to 0.5.0 so did its periodic drives. So a stored field was bent to look like phase 0.
+It was moved along x onto the walls' wave, its laminar Stokes layers were exchanged, and under a pulsating gradient it got
+back a mean profile that every run recorded once a period. Where there was no record, the swing was estimated from a friction law.
+
+About a dozen entries in `bugs/` mend that, and three known issues were left:
+
+| Case | What was wrong |
+| --- | --- |
+| A field over a wave was edited | The edit was moved along with the flow |
+| A wave and a pulsation together | The wave's layer had the shape of the pulsation's old phase |
+| A tide over ground, branched onto other cells | Its bulk velocity was 0.41, where phase 0 has 0.31 |
+
+Even where the means were right, the eddies and wakes were those of another phase.
+
+[start-fields.md](start-fields.md) had weighed a phase for the wall, and dropped it because "probes and phase averages rely" on the
+documented formula. That was the wrong guess. Only five places read the phase: the drive, the walls, the reference, the
+averages by phase, and the Stokes layer that the statistics take out.
+
+## The design
+
+Each drive has a `phase`, which a branch inherits unless its case gives one. `case/phases.hpp` holds both, apart from each other.
+
+| Where the inherited phase could live | Outcome |
+| --- | --- |
+| Written into the case's text | Lost. Exports and packs would carry it for nothing. But a user who branches again with the exported case would give a stale phase, and `run` would see a changed key |
+| A derived setting, `initial.inherited` | Chosen. `amend` compares only the texts, and a pack carries the settings. Exported files need three attributes |
+| Starting the clock at the parent's time | Lost. Every timetable, `start_time` and end would change its meaning |
+
+The leader works it out for a job's save. The client does so for a file, and sends it with its report.
+
+The phase is the one at which the new drive moves as the converted field does. So it gains half a period if the field is turned round or
+mirrored, or the amplitude changes sign, and it is reflected if the wave runs the other way. A new amplitude or
+wavelength no longer gets a new laminar layer. That shortened a transient of a few periods, and was exact only in laminar flow.
+
+**The grid's place is inherited too.** A moving grid stands at a part of a cell when it is saved. A new one began at 0, so a field among
+turbines or maps was interpolated with cubics, and any other was displaced by up to half a cell. Now the new grid begins at that part, and
+`first_x_at` is the one formula for where it is. Inheriting the whole distance would save the roll, but x would then grow along a chain of branches,
+and a grid at rest would need a rule of its own. A grid at rest, or with other cells, still begins at 0.
+
+**Different pulsations.** At first the parent's reached flow was compared with the child's mean drive, as before. That is
+discontinuous: at the crest, an amplitude of 0.501 after one of 0.5 would have divided the field by 1.5. So the child's speed is estimated by the same rule, at the
+inherited phase.
+
+## What it gives
+
+The largest difference in a velocity between a whole run of 50 steps and a branch of it, at speeds of about 1:
+
+| | `rk3` | The default scheme |
+| --- | --- | --- |
+| Between flat walls | 4e-16 | 2e-6 |
+| Over hills | 3e-7 | 7e-7 |
+
+What is left is the pressure. A start finds it anew, where a run remembers two steps of it. A file has only the
+later one, so a branch from a job does not take them either, and both kinds stay alike.
+
+## What stays
+
+Jobs that 0.5.0 accepted keep their `to_phase_0` and `stokes_layers`, which `analysis/bent_start.cpp` applies.
+`tests/system/stored/bent` has nine such jobs, with what 0.5.0 made of them. A job that still waited for its parent had no
+conversion, and inherits.
+
+The tests that the older entries name had phase 0 as their premise. `test_exact_branches.py` replaces them, and compares whole fields with an unbroken run.

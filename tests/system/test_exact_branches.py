@@ -1,0 +1,239 @@
+"""A branch at any time goes on as its parent would have, since it inherits its drives' phases."""
+
+import json
+
+import h5py
+import numpy as np
+import pytest
+
+from archives import STORED, opened
+from bent_starts import DRIVES, DT, RUNNING_STEPS
+from cluster import Cluster, read_rows, read_summary, write_case
+from foreign_fields import read
+from test_maps import write
+from test_starts import ONE_STEP
+
+GRID = {"size": [2 * np.pi, 2.0, 2.0], "cells": [24, 16, 12], "stretch": 0.0}
+COMMON = {"grid": GRID, "solver": {"scheme": "rk3"}, "resources": {"workers": 1}}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    running = Cluster(tmp_path_factory.mktemp("exact") / "cluster")
+    yield running.up(workers=2, coordinators=1, threads=1)
+    running.down()
+
+
+@pytest.fixture
+def run(cluster, tmp_path):
+    """Gives the starts from the job and from its file, by kind, and the folder of its results."""
+
+    def results(name, steps, **tables):
+        time = steps if isinstance(steps, dict) else {"steps": steps, "dt": 0.02}
+        job = cluster.submit(write_case(tmp_path / f"{name}.toml", **COMMON | tables, time=time))
+        cluster.wait_for(job)
+        return {"job": {"kind": "job", "job": job},
+                "file": {"kind": "file", "path": f"{name}/final.h5"},
+                "out": cluster.export(job, tmp_path / name)}
+
+    return results
+
+
+def assert_same_flow(folder, other, tolerance):
+    """The cells of both must lie in the same places."""
+    a, b = read(folder), read(other)
+    cells = (a["x"][0] - b["x"][0]) / (a["x"][1] - a["x"][0])
+    assert cells == pytest.approx(round(cells), abs=1e-9)
+    for name in "uvw":
+        assert np.abs(np.roll(a[name], round(cells), 2) - b[name]).max() < tolerance, name
+
+
+def pulsed(amplitude, period=0.7, phase=None, **drive):
+    pulsation = {"amplitude": amplitude, "period": period} | ({"phase": phase} if phase else {})
+    return {"flow": {"viscosity": 0.02, **drive, "pulsation": pulsation}}
+
+
+def swinging(wavenumber, amplitude=0.5, phase=None, **walls):
+    wave = {"amplitude": amplitude, "period": 0.9, "wavenumber": wavenumber}
+    return {"walls": {"oscillation": wave | ({"phase": phase} if phase else {}), **walls}}
+
+
+TIDE = pulsed(3.0, pressure_gradient=0.05)
+FLOWS = {
+    "a flow rate that reverses": pulsed(1.5, bulk_velocity=1.0),
+    "a flow rate without a mean": pulsed(1.0, bulk_velocity=0.0),
+    "a tide over a canopy": TIDE | {"canopy": {"height": 0.5, "drag": 3.0}},
+    "an inertial tide": pulsed(3.0, pressure_gradient=0.05, rotation=[0.0, np.pi / 0.7, 0.0]),
+    "a tide over hills": TIDE | {"surface": {"shape": "sinusoid", "height": 0.5,
+                                             "spacing": [2 * np.pi, 2.0]}},
+    "walls that swing and slide": TIDE | swinging(0.0, top_velocity=[0.7, 0.2]),
+    "a wave and a pulsation": pulsed(0.5, bulk_velocity=1.0) | swinging(2.0),
+    "a turbine in a moving frame": swinging(-1.0) | {
+        "flow": {"viscosity": 0.02, "bulk_velocity": 1.0},
+        "turbines": [{"position": [1.0, 0.0, 1.0], "diameter": 1.2, "thrust_coefficient": 1.33}]}}
+
+
+@pytest.mark.parametrize("flow", FLOWS)
+def test_branches_of_branches_go_on_as_their_parent_would_have(run, flow):
+    tables = FLOWS[flow]
+    whole, parent = run("whole", 50, **tables), run("parent", 27, **tables)
+    for first, second in ("job", "file"), ("file", "job"):
+        child = run(f"child-{first}", 12, **tables, initial=parent[first])
+        last = run(f"last-{first}", 11, **tables, initial=child[second])
+        # A step remembers the pressure in the ground and the trend at a disc, and a start does not.
+        remembers = "surface" in tables or "turbines" in tables
+        assert_same_flow(last["out"], whole["out"], 1e-4 if remembers else 1e-9)
+        assert not read_summary(last["out"])["conversion"]["is_converted"]
+
+
+def test_a_branch_records_the_places_and_phases_that_its_parent_would_have(run):
+    tables = FLOWS["a wave and a pulsation"] | {"output": {
+        "probes": [[1.0, -0.8, 0.5]],
+        "planes": [{"normal": "x", "position": 2.0, "every_steps": 10},
+                   {"normal": "z", "position": 1.0, "every_steps": 10},
+                   {"normal": "y", "position": -0.8, "every_steps": 10, "aligned": True}],
+        "boxes": [{"x": [1.0, 3.0], "every_steps": 10, "variables": ["w"]}]}}
+
+    def averaged_from(time):
+        return {"statistics": {"start_time": time, "every_steps": 1, "averages": [
+            {"phases": 4, "period": 0.9}, {"phases": 4, "period": 0.7}, {"keep": ["x"]}]}}
+
+    whole = run("whole", 130, **tables, **averaged_from(0.61))["out"]
+    parent = run("parent", 30, **tables)
+    child = run("child", 100, **tables, **averaged_from(0.01), initial=parent["job"])["out"]
+    records = [path.relative_to(child) for pattern in ("probes.h5", "planes/*.h5", "boxes/*.h5")
+               for path in child.glob(pattern)]
+    assert len(records) == 5
+    for name in records:
+        with h5py.File(child / name) as found, h5py.File(whole / name) as wanted:
+            last = found["w"][-1]
+            if "x_shift" in found:
+                cells = (found["x_shift"][-1] - wanted["x_shift"][-1]) * 24 / (2 * np.pi)
+                assert cells == pytest.approx(round(cells), abs=1e-9)
+                last = np.roll(last, round(cells), -1)
+            assert np.abs(last - wanted["w"][-1]).max() < 1e-9, name
+    for name in "averages_1.h5", "averages_2.h5", "averages_3.h5", "statistics.h5":
+        with h5py.File(child / name) as found, h5py.File(whole / name) as wanted:
+            for mean in "u_mean", "w_mean":
+                assert np.abs(found[mean][:] - wanted[mean][:]).max() < 1e-6, (name, mean)
+
+
+def test_a_phase_that_is_given_holds_and_is_passed_on(run):
+    def tables(phase):
+        return pulsed(0.5, phase=phase, bulk_velocity=1.0) | swinging(0.0, phase=phase)
+
+    def assert_begins_at(job, phase):
+        first = read_rows(job["out"])[0]
+        assert first["bulk_velocity"] == pytest.approx(1 + 0.5 * np.sin(phase), abs=1e-6)
+        with h5py.File(job["out"] / "final.h5") as file:
+            assert file.attrs["pulsation_phase"] == pytest.approx(phase)
+
+    laminar = run("laminar", ONE_STEP, **tables(1.0), initial={"kind": "laminar"})
+    assert_begins_at(laminar, 1.0)
+    field = read(laminar["out"])
+    shape = field["u"][:, 0, 0] / (1 - field["y"] ** 2)
+    assert shape == pytest.approx(shape.mean(), rel=1e-4)
+
+    parent = run("parent", 5, **tables(1.0))
+    for kind in "job", "file":
+        heir = run(f"heir-{kind}", ONE_STEP, **tables(None), initial=parent[kind])
+        phases = read_summary(heir["out"])["conversion"]["inherited"]["phases"]
+        assert phases == pytest.approx(
+            {"pulsation": 1 + 0.2 * np.pi / 0.7, "oscillation": 1 + 0.2 * np.pi / 0.9})
+        assert_begins_at(heir, phases["pulsation"])
+        own = run(f"own-{kind}", ONE_STEP, **tables(2.0), initial=parent[kind])
+        assert_begins_at(own, 2.0)
+        assert "the case's phase, 2" in str(read_summary(own["out"])["conversion"])
+
+
+def test_a_branch_keeps_its_phases_when_it_waits_is_amended_or_is_packed(run, cluster, tmp_path):
+    tables = COMMON | FLOWS["a wave and a pulsation"]
+    parent = run("parent", 27, **tables)["job"]
+    path = write_case(tmp_path / "child.toml", **tables, time={"steps": 5, "dt": 0.02},
+                      initial=parent)
+    cluster.wait_for(child := cluster.submit(path, "--after", parent["job"]))
+    cluster.command("amend", child, "--set", "time.steps=10")
+    cluster.wait_for(child, lambda status: (status["state"], status["step"]) == ("finished", 10))
+    cluster.command("pack", child, "--out", tmp_path / "pack")
+    twin = cluster.command("unpack", tmp_path / "pack").stdout.strip()
+    cluster.command("extend", twin, "--steps", 23)
+    cluster.watch(twin)
+    whole = run("whole", 50, **tables)["out"]
+    assert_same_flow(cluster.export(twin, tmp_path / "twin"), whole, 1e-9)
+
+
+@pytest.mark.parametrize("wavenumber", [0.0, 1.0])
+def test_a_flow_that_is_turned_round_goes_on_as_its_own_image(run, wavenumber):
+    def tables(sign):
+        return pulsed(0.5, bulk_velocity=sign) | swinging(sign * wavenumber)
+
+    whole, parent = read(run("whole", 40, **tables(1.0))["out"]), run("parent", 27, **tables(1.0))
+    for kind in "job", "file":
+        start = parent[kind] | {"turn_round": True}
+        child = read(run(kind, 13, **tables(-1.0), initial=start)["out"])
+        cells = round((child["x"][0] + whole["x"][-1]) * 24 / (2 * np.pi))
+        assert np.abs(np.roll(child["v"], cells, 2) - whole["v"][:, ::-1, ::-1]).max() < 1e-9
+        assert np.abs(child["w"].mean((1, 2)) + whole["w"].mean((1, 2))).max() < 1e-9
+
+
+def test_a_parent_that_is_laminar_by_descent_is_converted_as_a_laminar_one(run):
+    pushed = {"flow": {"viscosity": 2e-4, "pressure_gradient": 6e-4}}
+    first = run("first", 1, **pushed, initial={"kind": "laminar"})
+    second = run("second", 1, **pushed, initial=first["job"])
+    for kind in "job", "file":
+        child = run(kind, ONE_STEP, flow={"viscosity": 2e-4, "bulk_velocity": 2.0},
+                    initial=second[kind])
+        assert read_summary(child["out"])["conversion"]["scale"] == pytest.approx(2, rel=1e-9)
+
+
+def test_an_obstacle_does_not_change_a_start_under_the_same_drive(run, tmp_path):
+    hedge = np.zeros((16, 1, 24))
+    hedge[:5, :, 4:6] = 5.0
+    plain = {"flow": {"re_tau": 150}}
+    time = {"steps": 1, "dt": 1e-4}
+    bare = run("bare", time, **plain)
+    hedged = run("hedged", time, **plain, initial=bare["file"],
+                 forces=[{"path": write(tmp_path / "hedge.h5", quadratic_drag=hedge)}])
+    for job in hedged, run("cleared", time, **plain, initial=hedged["job"]):
+        assert read_summary(job["out"])["conversion"]["changes"] == []
+        assert read_rows(job["out"])[0]["turbulent_energy"] > 0.9 * read_rows(
+            bare["out"])[0]["turbulent_energy"]
+
+
+@pytest.fixture
+def bent(tmp_path):
+    return opened(STORED / "bent" / "0.5.0.tar.xz", tmp_path)
+
+
+def test_starts_that_were_bent_to_phase_0_mean_what_they_did(bent):
+    jobs = json.loads((bent / "jobs.json").read_text())
+    cluster = Cluster(bent / "run" / "cluster").up()
+    cluster.command("resume", jobs["running"])
+    for reference in (bent / "references").iterdir():
+        cluster.wait_for(job := jobs[reference.name])
+        assert_same_flow(cluster.export(job, bent / "new" / job), reference, 1e-9)
+
+    # This one had no conversion yet, so it inherits.
+    cluster.wait_for(jobs["follower"])
+    assert cluster.status(jobs["follower"])["conversion"]["inherited"]["phases"][
+        "pulsation"] == pytest.approx(2 * np.pi * (RUNNING_STEPS * DT % 0.5) / 0.5)
+
+    # A save of that release goes on as its job does, and so does a field with a way to phase 0.
+    with h5py.File(bent / "parents/tide/final.h5") as file:
+        assert "to_phase_0" in file.attrs
+    for name in DRIVES:
+        def branch(**initial):
+            text = (bent / f"{name}.toml").read_text().split("[initial]")[0]
+            (bent / "branch.toml").write_text(text)
+            return cluster.submit(bent / "branch.toml", *(
+                f'--set=initial.{key}="{value}"' for key, value in initial.items()))
+
+        branches = (branch(kind="job", job=jobs[name]),
+                    branch(kind="file", path=bent / "parents" / name / "final.h5"))
+        cluster.command("extend", jobs[name], "--steps", 77)
+        cluster.watch(jobs[name])
+        whole = cluster.export(jobs[name], bent / "new" / name)
+        for job in branches:
+            cluster.wait_for(job)
+            assert_same_flow(cluster.export(job, bent / "new" / job), whole,
+                             5e-3 if name == "dyke" else 1e-9)
