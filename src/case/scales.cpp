@@ -25,30 +25,74 @@ constexpr double kLeastTurbulentSliding = 330;  // as a Reynolds number
 constexpr double kShareOfFreeFall = 0.3;
 constexpr double kMostWallChange = 0.05;  // in a step, of the range of a value or a flux
 
-// The part of a smooth channel's bulk velocity that is left, at the same friction. The canopy takes
-// all the stress at some speed, and a logarithmic layer stands on that.
-double share_over_canopy(const Case& settings, double bulk_over_friction) {
-  const CanopySettings& canopy = settings.canopy;
-  if (canopy.drag == 0 || !(bulk_over_friction > 0)) return 1;
-  const double rough =
-      1 / std::sqrt(canopy.drag * canopy.height) + 2.5 * portable::log(1 + 0.5 / canopy.height);
-  const double share = std::min(rough / bulk_over_friction, 1.0);
-  return settings.walls.open ? share : (1 + share) / 2;
+// All the drags that stand on one wall, as one canopy.
+struct Stand {
+  double linear = 0, quadratic = 0;  // their coefficients, summed over the height
+  double height = 0;
+};
+
+Stand stand_on(const Case& settings, Index side) {
+  Stand stand;
+  if (side == terms::kLowerWall)
+    stand = {0, settings.canopy.drag * settings.canopy.height, settings.canopy.height};
+  for (const terms::Cover& cover : terms::wall_survey_of(settings).covers) {
+    const double amount = terms::Forces::of(settings).at(cover.force).factor.at(0) * cover.amount;
+    if (cover.side != side || amount == 0) continue;
+    (cover.is_linear ? stand.linear : stand.quadratic) += amount;
+    stand.height = std::lerp(stand.height, cover.height, amount / (stand.linear + stand.quadratic));
+  }
+  return stand;
 }
 
-// Likewise over a canopy or a relief. A relief's roughness function is guessed from its height in
-// wall units and its slope, to within about 1 on sinusoids.
-double share_over_ground(const Case& settings, double bulk, double friction) {
+// The part of a smooth channel's bulk velocity that is left beside one wall, at the same friction.
+// A canopy takes all the stress at some speed, and a logarithmic layer stands on that, where there
+// is room.
+double share_over_stand(const Case& settings, Index side, double bulk_over_friction,
+                        double friction) {
+  const Stand stand = stand_on(settings, side);
+  if (stand.linear + stand.quadratic == 0 || !(bulk_over_friction > 0)) return 1;
+  const double half = stand.linear / (2 * friction);
+  const double room = std::clamp(2 - 2 * stand.height / height_of(settings.grid), 0.0, 1.0);
+  const double rough = 1 / (half + std::sqrt(half * half + stand.quadratic)) +
+                       room * 2.5 * portable::log(1 + 0.5 / stand.height);
+  return std::min(rough / bulk_over_friction, 1.0);
+}
+
+// Likewise over a relief, whose roughness function is guessed from its height in wall units and its
+// slope, to within about 1 on sinusoids.
+double share_over_relief(const Case& settings, double bulk, double friction) {
   constexpr double kLeastShare = 0.3;
   const Relief& relief = relief_of(settings);
-  if (!relief.exists() || !(bulk > 0)) return share_over_canopy(settings, bulk / friction);
+  if (relief.mean_slope == 0 || !(bulk > 0)) return 1;
   const double deficit =
-      relief.mean_slope == 0
-          ? 0
-          : 2.5 * portable::log(relief.mean_deviation * friction / settings.flow.viscosity) +
-                1.1 * portable::log(relief.mean_slope) + 1.8;
-  return fluid_share(settings) *
-         std::clamp(1 - deficit * friction / (bulk * height_of(settings.grid)), kLeastShare, 1.0);
+      2.5 * portable::log(relief.mean_deviation * friction / settings.flow.viscosity) +
+      1.1 * portable::log(relief.mean_slope) + 1.8;
+  return std::clamp(1 - deficit * friction / (bulk * height_of(settings.grid)), kLeastShare, 1.0);
+}
+
+// And over all that the walls have. A smooth channel has that bulk and that friction velocity, and
+// this one has the friction velocity `own`.
+double share_over_ground(const Case& settings, double bulk, double friction, double own) {
+  const double lower = share_over_stand(settings, terms::kLowerWall, bulk / friction, own);
+  const double upper = share_over_stand(settings, terms::kUpperWall, bulk / friction, own);
+  return (bulk > 0 ? fluid_share(settings) : 1) *
+         std::min(share_over_relief(settings, bulk, friction),
+                  settings.walls.open ? lower : (upper + lower) / 2);
+}
+
+// A linear drag's share depends on the answer. The geometric mean makes the iteration contract.
+double friction_over_ground(const Case& settings, double bulk) {
+  constexpr int kIterations = 50;
+  const double smooth = friction_velocity_for(bulk, settings.flow.viscosity);
+  const auto after = [&](double own) {
+    return smooth / share_over_ground(settings, bulk, smooth, own);
+  };
+  double friction = smooth;
+  const bool is_linear =
+      std::ranges::any_of(terms::wall_survey_of(settings).covers, &terms::Cover::is_linear);
+  for (int n = 0; is_linear && n < kIterations; ++n)
+    friction = std::sqrt(friction * after(friction));
+  return after(friction);
 }
 
 // The bulk velocity along a push, past the walls. Rotation about y turns the flow across it.
@@ -134,7 +178,7 @@ bool has_skewed_stress(const Case& settings) { return !terms::traits_of(settings
 bool has_stress_without_sign(const Case& settings) {
   const auto& [bottom, top] = drives_of(settings).walls;
   return settings.flow.rotation[kV] != 0 || sliding_velocity(settings) != InPlane{} ||
-         (!settings.walls.open && bottom != top);
+         (!settings.walls.open && bottom != top) || terms::wall_survey_of(settings).is_pushed_aside;
 }
 
 bool has_cross_flow(const Case& settings) { return !terms::traits_of(settings).no_cross_flow; }
@@ -198,7 +242,7 @@ InPlane mean_push(const Case& settings) {
 double speed_under_stress(const Case& settings, double stress) {
   const double friction = std::sqrt(stress * fluid_share(settings));
   const double speed = bulk_velocity_for(friction, settings.flow.viscosity);
-  return speed * share_over_ground(settings, speed, friction);
+  return speed * share_over_ground(settings, speed, friction, friction);
 }
 
 double stress_under_push(const Case& settings, double push) {
@@ -296,8 +340,7 @@ void expect_velocities(Case& settings) {
         flow.bulk_velocity ? *flow.bulk_velocity : (*flow.geostrophic_wind)[0];
     const InPlane through = through_flow(settings);
     const double speed = through[1] == 0 ? std::abs(through[0]) : norm(through);
-    friction = friction_velocity_for(speed, nu);
-    friction /= share_over_ground(settings, speed, friction);
+    friction = friction_over_ground(settings, speed);
     // A laminar Ekman layer's.
     friction = std::max(friction, std::sqrt(speed * std::sqrt(nu * coriolis)));
   } else {

@@ -23,8 +23,8 @@ bool is_buoyant(const Case& settings);
 // Whether the mean stresses on the no-slip walls may point in other directions than along x, or
 // against each other. Their magnitude then sets the wall units.
 bool has_skewed_stress(const Case& settings);
-// Whether its part along x would not stand for it: the walls slide past each other, or the frame
-// turns about y.
+// Whether its part along x would not stand for it: the walls slide past each other, the frame
+// turns about y, or a map pushes aside.
 bool has_stress_without_sign(const Case& settings);
 
 // Whether the mean flow has a part along z.
@@ -42,7 +42,7 @@ InPlane sliding_velocity(const Case& settings);
 // What drives the flow, as seen from the walls: the wind, or else the bulk velocity.
 InPlane through_flow(const Case& settings);
 
-// The drags within the fluid, over its volume.
+// The drags that no wall holds, over the fluid's volume.
 struct Resistance {
   double damping = 0, drag = 0;
   double at(double speed) const { return (damping + drag * std::abs(speed)) * speed; }

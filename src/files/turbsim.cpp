@@ -11,6 +11,8 @@
 #include <numeric>
 
 #include "base/error.hpp"
+#include "case/case_file.hpp"
+#include "case/relief.hpp"
 #include "files/export/writers.hpp"
 
 namespace millrace::inline files {
@@ -125,15 +127,39 @@ Plane chosen_plane(const Path& results, std::optional<Index> number, double late
   fail<BadInput>("every plane across x ended early; choose one with --plane");
 }
 
-// Heights y, with the hub among them, as far apart as the cells below y = 0 are on average.
+// The y of the ground along a plane, or of the lower wall.
+struct Floor {
+  explicit Floor(const Plane& plane) {
+    const std::string text = plane.file.text("case").value_or("");
+    if (text.empty()) return;
+    const Case settings = parse_begun_case(text, plane.name + "'s attribute \"case\"");
+    const double x = plane.file.number("position").value();
+    for (const double z : plane.need("z").read_all()) {
+      const double height =
+          relief_of(settings).exists() ? relief_of(settings).height_at(settings.grid, x, z) : 0;
+      mean += height / static_cast<double>(plane.columns);
+      crest = std::max(crest, height - 1);
+    }
+  }
+
+  double mean = -1, crest = -1;
+};
+
+// Heights y above all the ground, with the hub among them. They are as far apart as the cells below
+// y = 0 are on average.
 struct Rows {
-  Rows(const Plane& plane, const InflowScales& scales) {
-    const double y = scales.hub / scales.height - 1;
-    const double lowest = plane.heights.front(), highest = std::min(plane.heights.back(), 0.0);
+  Rows(const Plane& plane, const Floor& floor, const InflowScales& scales) {
+    const double y = scales.hub / scales.height + floor.mean;
+    const auto clear = std::ranges::upper_bound(plane.heights, floor.crest);
+    const double highest = std::min(plane.heights.back(), 0.0);
+    const double lowest = clear != plane.heights.end() ? *clear : highest;
+    if (lowest >= highest)
+      fail<BadInput>("the ground along {} leaves under two cells below y = 0", plane.name);
     if (y < lowest || y > highest)
       fail<BadInput>(
-          "--hub must lie among the cells' centres, from {:.4g} to {:.4g} m at this --height",
-          (1 + lowest) * scales.height, (1 + highest) * scales.height);
+          "--hub must lie among the cells' centres, from {:.4g} to {:.4g} m above the ground at "
+          "this --height",
+          (lowest - floor.mean) * scales.height, (highest - floor.mean) * scales.height);
     const auto cells = std::ranges::count_if(plane.heights, [](double at) { return at < 0; });
     spacing = std::min(1 / static_cast<double>(cells), (highest - lowest) / 2);
     hub = static_cast<Index>((y - lowest) / spacing);
@@ -181,7 +207,8 @@ InflowFigures write_turbsim(const Path& results, std::optional<Index> number,
                             const InflowScales& scales, const Path& path) {
   const double latest = latest_record(results);
   const Plane plane = chosen_plane(results, number, latest);
-  const Rows rows(plane, scales);
+  const Floor floor(plane);
+  const Rows rows(plane, floor, scales);
   const Survey survey = survey_of(plane, rows);
   if (!(survey.at_hub[0] > 0))
     fail<BadInput>("the mean of u at the hub is {:g}, and inflow must blow along x",
@@ -193,10 +220,12 @@ InflowFigures write_turbsim(const Path& results, std::optional<Index> number,
       .rows = std::ssize(rows.heights),
       .records = std::ssize(plane.times),
       .width = across * static_cast<double>(plane.columns - 1),
-      .bottom = metres * (1 + rows.heights.front()),
-      .top = metres * (1 + rows.heights.back()),
+      .bottom = metres * (rows.heights.front() - floor.mean),
+      .top = metres * (rows.heights.back() - floor.mean),
       .interval = plane.interval() * metres / speed,
       .direction = 180 / std::numbers::pi * std::atan2(survey.at_hub[1], survey.at_hub[0]),
+      .ground = metres * (1 + floor.mean),
+      .crest = metres * (1 + floor.crest),
       .plane = plane.name,
       .has_ended_early = plane.ends_before(latest)};
 

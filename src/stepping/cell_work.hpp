@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 
 #include "grid/horizontal.hpp"
 
@@ -11,13 +12,14 @@ namespace millrace::inline stepping {
 struct CellWork {
   double of_forces = 0;
   double of_walls = 0;
-  Horizontal pull;     // of the fluid on the lower wall, through the forces that it holds
-  double seepage = 0;  // no sum, but the greatest of fastest_seepage
+  std::array<Horizontal, 2> pulls{};  // of the fluid on each wall, through the forces that it holds
+  double seepage = 0;                 // no sum, but the greatest of fastest_seepage
 
   void add(const CellWork& more) {
     of_forces += more.of_forces;
     of_walls += more.of_walls;
-    pull.add(more.pull);
+    pulls[0].add(more.pulls[0]);
+    pulls[1].add(more.pulls[1]);
     seepage = std::max(seepage, more.seepage);
   }
 };

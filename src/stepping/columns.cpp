@@ -9,7 +9,8 @@ void add_columns(const Case& settings, const Measures& measures, Row& row) {
   const std::array<std::string, 2> sides{"bottom", "top"};
   if (has_moving_walls(settings)) row["wall_power"] = measures.work.of_walls;
   if (terms::traits_of(settings).pulls_wall)
-    row[relief_of(settings).exists() ? "surface_stress" : "canopy_stress"] = measures.work.pull.u;
+    row[relief_of(settings).exists() ? "surface_stress" : "canopy_stress"] =
+        measures.work.pulls[0].u + measures.work.pulls[1].u;
   for (std::size_t side = 0; side < sides.size(); ++side) {
     if (!has_skewed_stress(settings) || (side == 1 && settings.walls.open)) break;
     row[sides[side] + "_stress_x"] = measures.stresses[side].u;

@@ -192,6 +192,30 @@ HWY_FLATTEN double sum_term(const terms::Plane& any, const TermSheets<Real>& she
   return total;
 }
 
+// As sum_term, without what falls on solid ground. `solid` is null if the plane has none.
+template <class Real>
+HWY_FLATTEN double sum_on_fluid(const terms::Plane& any, const terms::Surface::Plane* solid,
+                                const TermSheets<Real>& sheets, int field, Range rows,
+                                Index cells) {
+  double total = 0;
+  with_plane(any, [&]<class Plane>(const Plane& plane) HWY_ATTR {
+    if constexpr (Plane::kStandsInPlace) {
+      LineSum<Real> sum;
+      for (Index row = rows.begin; row < rows.end; ++row)
+        along_line<Real>(cells, [&](Index i, auto inside) HWY_ATTR {
+          const TermCells<Real> here(sheets, row, i);
+          auto force = plane.at(here, field);
+          if (solid != nullptr)
+            force =
+                force * (1 - here.mapped(solid->ground->components[field].solid_shares, solid->j));
+          sum.add(inside(force.lanes));
+        });
+      total = plane.weight(field) * sum.total();
+    }
+  });
+  return total;
+}
+
 // The sum of some forces along one of a tile's rows.
 template <class Real>
 class RowOfForces {
@@ -300,10 +324,11 @@ HWY_FLATTEN void sum_work(std::span<const terms::Plane> planes, const TermSheets
     }
     const auto cells = static_cast<double>(rows.size() * own.cells.size());
     const Horizontal force{along_x.total(), along_z.total()};
-    groups[group] = {.of_forces = dy * (work.total() + mean.u * (force.u + cells * mean_force.u) +
-                                        mean.w * (force.w + cells * mean_force.w)),
-                     .pull = {dy * (cells * mean_pull.u - force.u - passed_x.total()),
-                              dy * (cells * mean_pull.w - force.w - passed_z.total())}};
+    groups[group] = {
+        .of_forces = dy * (work.total() + mean.u * (force.u + cells * mean_force.u) +
+                           mean.w * (force.w + cells * mean_force.w)),
+        .pulls = {Horizontal{dy * (cells * mean_pull.u - force.u - passed_x.total()),
+                             dy * (cells * mean_pull.w - force.w - passed_z.total())}}};
   });
 }
 
@@ -333,6 +358,27 @@ void for_each_force(const auto& plane, const TermSheets<Real>& sheets, Patch pat
     terms::for_each_force(plane, *sheets.grid, c, rows, cells, [&](Index k, Index i, double force) {
       body(c, k - sheets.k, i - sheets.i, force);
     });
+}
+
+// Adds to the walls' pulls the parts that they hold of a force which stands in place.
+template <class Real>
+void add_held_parts(const auto& plane, std::span<const terms::Plane> planes,
+                    const TermSheets<Real>& sheets, const Spacing& spacing, Patch own,
+                    CellWork* groups) {
+  const terms::Surface::Plane* solid = nullptr;
+  for (const terms::Plane& other : planes)
+    if (const auto* const found = std::get_if<terms::Surface::Plane>(&other)) solid = found;
+  for (const terms::Holder wall : {terms::kLowerWall, terms::kUpperWall}) {
+    const auto part = terms::part_held_by(plane, wall);
+    for (Index group = 0; part && group * kRowsInGroup < own.rows.end; ++group) {
+      const auto pull = [&](int c) {
+        return -MILLRACE_CHOSEN(sum_on_fluid<Real>)(*part, solid, sheets, c,
+                                                    rows_of_group(own, group), own.cells.size()) /
+               spacing.per_dy;
+      };
+      groups[group].pulls.at(wall).add({pull(kU), pull(kW)});
+    }
+  }
 }
 
 }  // namespace
@@ -370,8 +416,8 @@ double sum_term(const terms::Plane& plane, const TermSheets<Real>& sheets, int f
 }
 MILLRACE_IN_BOTH_PRECISIONS(sum_term);
 
-// The kernel takes the whole force for the wall's. A damping has no sum but round-off, and what any
-// other force adds is taken out again.
+// The kernel takes the whole force for the lower wall's. A damping has no sum but round-off, and
+// what any other force adds is taken out again, but for the parts that the walls hold.
 template <class Real>
 void sum_work(std::span<const terms::Plane> planes, const TermSheets<Real>& sheets, Horizontal mean,
               const Spacing& spacing, Patch own, CellWork* groups) {
@@ -391,6 +437,10 @@ void sum_work(std::span<const terms::Plane> planes, const TermSheets<Real>& shee
     return !Plane::kPullsWall && !Plane::kDampsOnly && terms::kWorksInFull<Plane> &&
            (plane.weight(kU) != 0 || plane.weight(kW) != 0);
   };
+  const auto add_held = [&]<class Plane>(const Plane& plane) {
+    if constexpr (Plane::kStandsInPlace)
+      add_held_parts(plane, planes, sheets, spacing, own, groups);
+  };
   for (const terms::Plane& plane : planes) {
     if (if_local(plane, add_work) || !std::visit(is_foreign, plane)) continue;
     for (Index group = 0; group * kRowsInGroup < own.rows.end; ++group) {
@@ -398,8 +448,9 @@ void sum_work(std::span<const terms::Plane> planes, const TermSheets<Real>& shee
         return sum_term(plane, sheets, c, rows_of_group(own, group), own.cells.size()) /
                spacing.per_dy;
       };
-      groups[group].pull.add({sum(kU), sum(kW)});
+      groups[group].pulls[terms::kLowerWall].add({sum(kU), sum(kW)});
     }
+    std::visit(add_held, plane);
   }
 }
 MILLRACE_IN_BOTH_PRECISIONS(sum_work);

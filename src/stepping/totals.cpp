@@ -21,6 +21,8 @@ enum JobValue {
   kWorkOfWalls,
   kPullX,
   kPullZ,
+  kUpperPullX,
+  kUpperPullZ,
   kBendOfVelocity,
   kBendOfPressure,
   kShearedBendOfPressure,
@@ -125,8 +127,10 @@ void Totals::start(const SweepTables& tables, int signal, double corner_pressure
                                  first.squared_v,
                                  work.of_forces,
                                  work.of_walls,
-                                 work.pull.u,
-                                 work.pull.w,
+                                 work.pulls[0].u,
+                                 work.pulls[0].w,
+                                 work.pulls[1].u,
+                                 work.pulls[1].w,
                                  bends.of_velocity,
                                  bends.of_pressure,
                                  shear * shear * bends.of_pressure,
@@ -185,17 +189,19 @@ void Totals::finish_measures(const SweepTables& tables) {
   const double* job = this->job();
   const double height = height_of(grid);
   const double share = 1 / (height * static_cast<double>(grid.nx * grid.nz));
-  Measures measures{.bulk_velocity = share * job[kDeparture],
-                    .turbulent_energy = share * job[kSquaredDeparture] / 2,
-                    .dissipation = share * flow_.viscosity * job[kSquaredGradient],
-                    .max_divergence = job[kDivergenceOfFirst],
-                    .has_max_divergence = own_divergence_ == job[kDivergenceOfFirst],
-                    .energy_of_v = share * job[kSquaredV] / 2,
-                    .max_gradient = std::sqrt(job[kLargestSquaredGradient]),
-                    .work = {share * job[kWorkOfForces],
-                             share * job[kWorkOfWalls],
-                             {height * share * job[kPullX], height * share * job[kPullZ]},
-                             job[kLargestSeepage]}};
+  Measures measures{
+      .bulk_velocity = share * job[kDeparture],
+      .turbulent_energy = share * job[kSquaredDeparture] / 2,
+      .dissipation = share * flow_.viscosity * job[kSquaredGradient],
+      .max_divergence = job[kDivergenceOfFirst],
+      .has_max_divergence = own_divergence_ == job[kDivergenceOfFirst],
+      .energy_of_v = share * job[kSquaredV] / 2,
+      .max_gradient = std::sqrt(job[kLargestSquaredGradient]),
+      .work = {share * job[kWorkOfForces],
+               share * job[kWorkOfWalls],
+               {{{height * share * job[kPullX], height * share * job[kPullZ]},
+                 {height * share * job[kUpperPullX], height * share * job[kUpperPullZ]}}},
+               job[kLargestSeepage]}};
   measures.kinetic_energy = measures.turbulent_energy;
   for (Index j = 0; j < grid.ny(); ++j) {
     const double u = means[kU][j] + flow_.frame_velocity;
@@ -231,7 +237,7 @@ void Totals::measure_walls(const SweepTables& tables, Measures& measures) {
       measures.scalars[scalar.number].fluxes[side] = flux_in(scalar.field, scalar.band.viscosity());
     if (wall.slips()) continue;
     Horizontal stress{-flux_in(kU, flow_.viscosity), -flux_in(kW, flow_.viscosity)};
-    if (side == 0 && pulls_wall_) stress.add(measures.work.pull);
+    if (pulls_wall_) stress.add(measures.work.pulls.at(side));
     measures.stresses[side] = stress;
     measures.wall_stress +=
         (takes_magnitude_ ? stress.magnitude() : stress.u) / (settings_.walls.open ? 1 : 2);

@@ -26,7 +26,7 @@ struct Measures {
   double energy_of_v = 0;
   double max_gradient = 0;             // the norm of the velocity's, in any cell
   double eddy_gradient = 0;            // the rms of that of its fluctuations
-  CellWork work;                       // the pull is for each unit of area
+  CellWork work;                       // the pulls are for each unit of area
   std::array<Horizontal, 2> stresses;  // of the fluid on each wall, with its pull
   std::array<ScalarMeasures, kMostScalars> scalars;
 };

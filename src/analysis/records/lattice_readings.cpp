@@ -4,7 +4,9 @@
 #include <numeric>
 
 #include "analysis/records/readings.hpp"
+#include "analysis/statistics/force_sums.hpp"
 #include "base/checksum_of.hpp"
+#include "case/phases.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -131,6 +133,9 @@ LatticeReadings::LatticeReadings(const Case& settings, const PlaneSettings& plan
   for (const std::string& name : plane.derived)
     derived_.push_back(
         static_cast<Derived>(std::ranges::find(kDerivedNames, name) - kDerivedNames.begin()));
+  if (!derived_.empty() && derived_.back() >= Derived::wall_stress_x &&
+      terms::traits_of(settings).pulls_wall)
+    held_.emplace(settings);
 }
 
 Box LatticeReadings::record_in(Range z) const {
@@ -144,8 +149,7 @@ double LatticeReadings::origin_at(double time) const {
   const auto period = static_cast<double>(grid.nx);
   const double still = lattice_.x.position ? *lattice_.x.position / grid.dx() - 0.5
                                            : static_cast<double>(lattice_.x.first);
-  const double origin =
-      still - std::fmod(settings_.flow.frame_velocity * time, grid.lx) / grid.dx();
+  const double origin = still - std::fmod(first_x_at(settings_, time), grid.lx) / grid.dx();
   return origin - period * std::floor((origin - 1) / period);
 }
 
@@ -173,10 +177,39 @@ Index LatticeReadings::most_values_of(const Box& block) const {
   return most.size();
 }
 
+terms::Holder LatticeReadings::nearer_wall(Index j) const {
+  const bool is_top =
+      !settings_.walls.open && lattice_.y.position.value_or(settings_.grid.y(j)) > 0;
+  return is_top ? terms::kUpperWall : terms::kLowerWall;
+}
+
+// The grid is at rest unless the ground is uniform along x, so any time will do.
+std::vector<double> LatticeReadings::response_to_pressure(Index quantity, Range z) const {
+  const auto ground = ground_of(settings_);
+  const Index derived = quantity - std::ssize(variables_);
+  if (!ground || derived < 0 || derived_[derived] < Derived::wall_stress_x) return {};
+  const bool along_x = derived_[derived] == Derived::wall_stress_x;
+  const Cubic x = Cubic::evenly_spaced(origin_at(0) + (along_x ? 0.5 : 0));
+  const Range cells{x.first, x.first + (lattice_.x.count - 1) * lattice_.x.stride + Cubic::kNodes};
+  std::vector<double> response;
+  for (Index row = z.begin; row < z.end; ++row) {
+    std::vector<double> slopes(cells.size());
+    add_slope_of_ground(*ground, settings_.grid, {along_x ? kU : kW, lattice_.z.cell(row), cells},
+                        slopes.data());
+    for (Index n = 0; n < lattice_.x.count; ++n) {
+      const double slope = std::inner_product(x.weights.begin(), x.weights.end(),
+                                              &slopes[n * lattice_.x.stride], 0.0);
+      for (Index y = 0; y < lattice_.y.count; ++y)
+        response.push_back(nearer_wall(lattice_.y.cell(y)) == terms::kLowerWall ? slope : 0);
+    }
+  }
+  return response;
+}
+
 // `into` has zeros.
 template <class T>
-void LatticeReadings::read_line(const Flow& flow, Index quantity, Index j, Index k, Range cells,
-                                double* into) const {
+void LatticeReadings::read_line(const Flow& flow, double time, Index quantity, Index j, Index k,
+                                Range cells, double* into) const {
   const Grid& grid = settings_.grid;
   const auto add = [&](const SplitView& field, Index own_j, Index own_k, double weight) {
     if (weight == 0) return;  // it may lie beyond the ghosts
@@ -207,10 +240,15 @@ void LatticeReadings::read_line(const Flow& flow, Index quantity, Index j, Index
     add_slope<T>(flow, grid, minus, at, -1, cells, into);
   };
   const auto stress = [&](Variable variable) {
-    const bool is_top = !settings_.walls.open && lattice_.y.position.value_or(grid.y(j)) > 0;
+    const terms::Holder wall = nearer_wall(j);
+    const bool is_top = wall == terms::kUpperWall;
     const Index inside = is_top ? grid.ny() - 1 : 0;
     const double weight = settings_.flow.viscosity / grid.dy(inside);
     add_heights(variable, is_top ? Cubic{inside, {weight, -weight}} : Cubic{-1, {-weight, weight}});
+    // It is not interpolated in z, which would read beyond the ghosts.
+    if (held_)
+      add_drag_of_columns(flow, settings_, *held_, wall, time,
+                          {variable == Variable::u ? kU : kW, k, cells}, into);
   };
   switch (derived_[quantity - std::ssize(variables_)]) {
     case Derived::vorticity_x:
@@ -256,7 +294,7 @@ BitSum<double> LatticeReadings::read(const Flow& flow, double time, ThreadPool& 
       for (Index y = 0; y < heights; ++y)
         for (Index quantity = 0; quantity < part.y.end; ++quantity) {
           std::fill_n(line.begin(), reach.size(), 0);
-          (this->*read_nodes)(flow, quantity, lattice_.y.cell(y), lattice_.z.cell(z), own,
+          (this->*read_nodes)(flow, time, quantity, lattice_.y.cell(y), lattice_.z.cell(z), own,
                               &line[own.begin - reach.begin]);
           const Index derived = quantity - std::ssize(variables_);
           const bool is_on_faces = derived < 0 ? variables_[quantity] == Variable::u

@@ -5,6 +5,7 @@
 #include "analysis/records/records.hpp"
 #include "base/bit_sum.hpp"
 #include "case/lattice.hpp"
+#include "case/terms/terms.hpp"
 #include "stepping/simulation.hpp"
 
 namespace millrace::inline analysis {
@@ -31,6 +32,10 @@ class LatticeReadings {
   BitSum<double> read(const Flow& flow, double time, ThreadPool& threads,
                       std::span<double> into) const;
 
+  // What a uniform pressure of 1 adds to one quantity, for these points in z, in a record's order.
+  // It is empty unless that is a stress over ground, which has p with its arbitrary constant.
+  std::vector<double> response_to_pressure(Index quantity, Range z) const;
+
   std::uint64_t checksum() const;
 
  private:
@@ -38,14 +43,16 @@ class LatticeReadings {
   double origin_at(double time) const;
   // The first node of each point, where the grid is not wrapped round.
   LatticeAxis first_nodes(double time) const;
+  terms::Holder nearer_wall(Index j) const;
   template <class T>
-  void read_line(const Flow& flow, Index quantity, Index j, Index k, Range cells,
+  void read_line(const Flow& flow, double time, Index quantity, Index j, Index k, Range cells,
                  double* into) const;
 
   const Case& settings_;
   Lattice lattice_;
   std::vector<Variable> variables_;
-  std::vector<Derived> derived_;  // they follow the variables
+  std::vector<Derived> derived_;      // they follow the variables
+  std::optional<terms::Terms> held_;  // if the walls' stress is recorded, and they hold any
 };
 
 }  // namespace millrace::inline analysis

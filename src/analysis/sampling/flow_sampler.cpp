@@ -39,12 +39,11 @@ void FlowSampler::add_wall_waves(Statistic statistic, const Flow& flow) {
 
 void FlowSampler::add(const Flow& flow) {
   terms_.attach(flow.readings);
-  add_rows(Statistic::local_forces, 1, drag_,
-           [&](Index j, Index) { return sum_local_forces(flow, settings_, terms_, j); });
+  for (const terms::Holder holder : terms::kHolders)
+    add_rows(kHeldForces.at(holder), 1, drag_,
+             [&](Index j, Index) { return sum_held(flow, settings_, terms_, holder, j); });
   add_rows(Statistic::scalar_moments, scalars_, scalar_moments_,
            [&](Index j, Index scalar) { return sum_scalar_moments(flow, settings_, scalar, j); });
-  add_rows(Statistic::drag, 1, drag_,
-           [&](Index j, Index) { return sum_drag(flow, settings_, terms_, j); });
   add_rows(Statistic::spanwise_flux, 1, spanwise_flux_,
            [&](Index j, Index) { return sum_spanwise_flux(flow, j); });
   add_wall_waves(Statistic::wall_wave, flow);

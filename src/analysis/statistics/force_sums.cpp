@@ -156,7 +156,37 @@ void add_to(Record& sums, Record more) {
   std::ranges::transform(all, values_of_one(more), all.begin(), std::plus());
 }
 
+template <class Real, class Plane>
+HWY_NOINLINE HWY_FLATTEN void add_pull_along_line(const ForceInPlane<Plane>& force, Index j,
+                                                  const Columns& columns, double* into) {
+  using Tag = hn::CappedTag<double, kVectorValues<double>>;
+  constexpr Index kLanes = hn::MaxLanes(Tag());
+  const auto like = std::get<BasicView<const Real>>(force.flow.u.fluctuation);
+  const Index line = like.line(j, columns.k) - like.first - like.box.x.begin;
+  const double dy = force.grid.dy(j), mean = force.plane.on_mean(columns.component);
+  for (Index i = columns.cells.begin; i < columns.cells.end; i += kLanes) {
+    const Cells<Tag, Real> at{j, line + i, like.stride_y, like.stride_z, columns.k, i};
+    std::array<double, kLanes> values;
+    hn::StoreU(force.on(columns.component, at), Tag(), values.data());
+    for (Index n = 0; n < std::min(kLanes, columns.cells.end - i); ++n)
+      into[i - columns.cells.begin + n] -= dy * (values[n] + mean);
+  }
+}
+
 }  // namespace
+
+void drag_along_line(const Flow& flow, const Case& settings, const terms::Terms& all,
+                     const terms::Where& where, terms::Holder wall, const Columns& columns,
+                     double* into) {
+  all.in_plane(where, [&]<class Plane>(const Plane& plane) HWY_ATTR {
+    if constexpr (Plane::kPullsWall || Plane::kStandsInPlace)
+      if (const auto part = terms::part_held_by(plane, wall))
+        (flow.u.form().is_float
+             ? add_pull_along_line<float, Plane>
+             : add_pull_along_line<double, Plane>)({*part, flow, settings, ground_in(all, where)},
+                                                   where.j, columns, into);
+  });
+}
 
 void force_work(const Flow& flow, const Case& settings, const terms::Terms& all, Index place,
                 Index j, ForceSums<>& sums) {
@@ -178,12 +208,12 @@ void force_work(const Flow& flow, const Case& settings, const terms::Terms& all,
 }
 
 void mean_drag(const Flow& flow, const Case& settings, const terms::Terms& all, Index j,
-               bool on_wall, DragSums<>& sums) {
+               terms::Holder holder, DragSums<>& sums) {
   const terms::Where where = where_in(flow, settings, j);
   all.in_plane(where, [&]<class Plane>(const Plane& plane) HWY_ATTR {
     if constexpr (Plane::kPullsWall || Plane::kStandsInPlace)
-      if (Plane::kPullsWall == on_wall)
-        add_to(sums, total_of(DragTerms<Plane>{{plane, flow, settings, ground_in(all, where)}},
+      if (const auto part = terms::part_held_by(plane, holder))
+        add_to(sums, total_of(DragTerms<Plane>{{*part, flow, settings, ground_in(all, where)}},
                               flow.u, j));
   });
 }
@@ -222,10 +252,23 @@ void for_each_local_force(const Plane& plane, const Flow& flow, const Grid& grid
           });
 }
 
+// The solid shares of a point of u or w, and of its neighbours along that component.
+std::array<double, 3> solid_around(const Ground& ground, int c, Index j, Index k, Index i) {
+  const MapLines& shares = ground.components.at(c).solid_shares;
+  const Shift step = along(c);
+  return {*shares.from(j, k - step.z, i - step.x), *shares.from(j, k, i),
+          *shares.from(j, k + step.z, i + step.x)};
+}
+
+double aspect_of(const Grid& grid, int c, Index j) {
+  return grid.dy(j) / (c == kU ? grid.dx() : grid.dz());
+}
+
 }  // namespace
 
 HWY_EXPORT(force_work);
 HWY_EXPORT(mean_drag);
+HWY_EXPORT(drag_along_line);
 HWY_EXPORT(source_work);
 
 ForceSums<> sum_force(const Flow& flow, const Case& settings, const terms::Terms& all, Index place,
@@ -249,10 +292,11 @@ ForceSums<> sum_force(const Flow& flow, const Case& settings, const terms::Terms
   return sums;
 }
 
-DragSums<> sum_local_forces(const Flow& flow, const Case& settings, const terms::Terms& all,
-                            Index j) {
+DragSums<> sum_held(const Flow& flow, const Case& settings, const terms::Terms& all,
+                    terms::Holder holder, Index j) {
   DragSums<> sums{};
-  HWY_DYNAMIC_DISPATCH(mean_drag)(flow, settings, all, j, false, sums);
+  HWY_DYNAMIC_DISPATCH(mean_drag)(flow, settings, all, j, holder, sums);
+  if (holder != terms::kNoWall) return sums;
   const auto add = [&](int c, Index /*k*/, Index /*i*/, double force) {
     (c == kU ? sums.x : sums.z) += force;
   };
@@ -264,10 +308,36 @@ DragSums<> sum_local_forces(const Flow& flow, const Case& settings, const terms:
   return sums;
 }
 
-DragSums<> sum_drag(const Flow& flow, const Case& settings, const terms::Terms& all, Index j) {
-  DragSums<> sums{};
-  HWY_DYNAMIC_DISPATCH(mean_drag)(flow, settings, all, j, true, sums);
-  return sums;
+void add_drag_of_columns(const Flow& flow, const Case& settings, const terms::Terms& all,
+                         terms::Holder wall, double time, const Columns& columns, double* into) {
+  const Grid& grid = settings.grid;
+  const int c = columns.component;
+  const Shift back = -along(c);
+  for (Index j = 0; j < grid.ny(); ++j) {
+    terms::Where where = HWY_NAMESPACE::where_in(flow, settings, j);
+    where.time = time;
+    HWY_DYNAMIC_DISPATCH(drag_along_line)(flow, settings, all, where, wall, columns, into);
+    const Ground* const ground = wall == terms::kLowerWall ? ground_in(all, where).ground : nullptr;
+    // The formula has the pressure's fall across each solid point. The pressure in the ground means
+    // nothing, so this sums that by parts, which leaves the pressure on the surface and the same
+    // total.
+    for (Index i = columns.cells.begin; ground != nullptr && i < columns.cells.end; ++i) {
+      const auto [behind, own, ahead] = solid_around(*ground, c, j, columns.k, i);
+      const double before = flow.p(j, columns.k + back.z, i + back.x),
+                   after = flow.p(j, columns.k, i);
+      into[i - columns.cells.begin] +=
+          aspect_of(grid, c, j) * (after * (own + ahead) - before * (own + behind)) / 2;
+    }
+  }
+}
+
+void add_slope_of_ground(const Ground& ground, const Grid& grid, const Columns& columns,
+                         double* into) {
+  for (Index j = 0; j < ground.planes; ++j)
+    for (Index i = columns.cells.begin; i < columns.cells.end; ++i) {
+      const auto [behind, own, ahead] = solid_around(ground, columns.component, j, columns.k, i);
+      into[i - columns.cells.begin] += aspect_of(grid, columns.component, j) * (ahead - behind) / 2;
+    }
 }
 
 SourceSums<> sum_sources(const Flow& flow, const Case& settings, const terms::Terms& all,

@@ -20,9 +20,6 @@ constexpr double kLawInDepth = 0.3;
 constexpr double kLawInWidth = 0.4;
 constexpr double kLeastHeightOfLaw = 30;  // in wall units
 
-constexpr std::array kOfPressure{"moments/p_mean", "moments/pp", "skewness/p", "flatness/p",
-                                 "moments/up",     "moments/vp", "moments/wp"};
-
 // The velocity is 0 in the ground, so a mean over the fluid is that over the plane, over the
 // fluid's share of it.
 void add_fluid_averages(const Averages& averages, std::vector<Quantity>& quantities) {
@@ -52,6 +49,8 @@ void add_fluid_averages(const Averages& averages, std::vector<Quantity>& quantit
   add_along(&MomentSample::u, "u_mean", "uu");
   add_along(&MomentSample::w, "moments/w_mean", "ww");
   for (const char* name : {"vv", "uv"}) add(name, 2, of_plane(name) * per);
+  if (find_quantity(quantities, "moments/speed") != nullptr)
+    add("speed", 1, of_plane("moments/speed") * per);
 }
 
 // From the mean speed at the top of the logarithmic layer, if that is clear of the crests.
@@ -66,8 +65,8 @@ void add_roughness(const Averages& averages, const Case& settings,
   std::vector<Polyline::Point> speeds;
   speeds.reserve(grid.ny());
   for (Index j = 0; j < grid.ny(); ++j)
-    speeds.push_back({grid.y(j) - grid.y_faces.front() - relief.mean_height,
-                      norm(averages.steady_velocity(j)) / friction});
+    speeds.push_back(
+        {grid.y(j) - level_of_ground(settings), norm(averages.steady_velocity(j)) / friction});
   const bool has_law =
       in_wall_units >= kLeastHeightOfLaw && height > relief.crest - relief.mean_height;
   const double speed = has_law ? Polyline::through(std::move(speeds)).at(height) : NAN;
@@ -137,11 +136,7 @@ void blank_ratios_in_ground(const Case& settings, std::span<Quantity> quantities
 
 void add_ground_quantities(const Averages& averages, const Case& settings,
                            std::vector<Quantity>& quantities) {
-  const auto ground = ground_of(settings);
-  if (!ground) return;
-  for (Quantity& quantity : quantities)
-    for (Index j = 0; j < ground->planes && std::ranges::count(kOfPressure, quantity.name) > 0; ++j)
-      if (ground->components[kU].open_share[j] < 1) quantity.values[j] = NAN;
+  if (!relief_of(settings).exists()) return;
   blank_ratios_in_ground(settings, quantities);
   add_fluid_averages(averages, quantities);
   add_roughness(averages, settings, quantities);

@@ -11,8 +11,8 @@ std::vector<double> fluid_shares_of(const Case& settings);
 // In a plane that has no fluid, a ratio or an angle is one of seepage and rounding.
 void blank_ratios_in_ground(const Case& settings, std::span<Quantity> quantities);
 
-// Adds the averages over the fluid alone, and the ground's roughness. Blanks the pressure's moments
-// where the planes cut the ground. It does nothing if the case has none.
+// Adds the averages over the fluid alone, and the ground's roughness.
+// It does nothing if the case has no ground.
 void add_ground_quantities(const Averages& averages, const Case& settings,
                            std::vector<Quantity>& quantities);
 

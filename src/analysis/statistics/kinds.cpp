@@ -30,6 +30,9 @@ Index of_forces(const Case& settings) { return forces_in_row(settings) * kValues
 Index of_drag(const Case& settings) {
   return terms::traits_of(settings).pulls_wall ? kValuesIn<DragSums<>> : 0;
 }
+Index of_upper_drag(const Case& settings) {
+  return terms::wall_survey_of(settings).covers_side(terms::kUpperWall) ? kValuesIn<DragSums<>> : 0;
+}
 Index of_local_forces(const Case& settings) {
   return terms::traits_of(settings).is_local ? kValuesIn<DragSums<>> : 0;
 }
@@ -87,6 +90,7 @@ const std::array<StatisticKind, kStatisticCount> kStatisticKinds{{
   {"spanwise_flux",       all,    false, false, of_skewed_stress},
   {"local_forces",        all,    false, false, of_local_forces},
   {"sources",             all,    true,  false, per_scalar<of_sources>},
+  {"upper_drag",          all,    false, false, of_upper_drag},
 }};
 // clang-format on
 

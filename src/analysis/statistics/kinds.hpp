@@ -29,7 +29,7 @@ enum class Statistic {
   scalar_spectra,       // a SpectrumShape of the scalars
   scalar_spectrograms,  // the same
   forces,               // the ForceSums of each force, by its place in terms::budget_names
-  drag,                 // DragSums
+  drag,                 // the DragSums of what the lower wall holds
   wall_wave,            // WallWaveSums
   travelling_wave,      // the same, for the budgets
   plane_moments,        // a PlaneMomentSample, if the mean flow is unsteady
@@ -38,9 +38,14 @@ enum class Statistic {
   // unused: earlier releases left the oscillation out of what they put there.
   wall_wave_pdfs,
   spanwise_flux,  // vw on the lower face, if the stress is skewed
-  local_forces,   // their DragSums
+  local_forces,   // the DragSums of the turbines and maps that no wall holds; see old_drags.hpp
   sources,        // each scalar's SourceSums, if the case has [[forces]]
+  upper_drag,     // the DragSums of what the upper wall holds
 };
+
+// By terms::Holder.
+inline constexpr std::array kHeldForces{Statistic::drag, Statistic::upper_drag,
+                                        Statistic::local_forces};
 
 struct StatisticKind {
   enum class Heights { all, chosen, walls };
@@ -55,7 +60,7 @@ struct StatisticKind {
   Statistic statistic() const;
 };
 
-inline constexpr Index kStatisticCount = 22;
+inline constexpr Index kStatisticCount = 23;
 extern const std::array<StatisticKind, kStatisticCount> kStatisticKinds;
 
 inline const StatisticKind& kind_of(Statistic statistic) {

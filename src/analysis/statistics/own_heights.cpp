@@ -18,8 +18,7 @@ const Record& sums_at(const ConstView& sums, Index j, Index window, Index place 
 OwnHeights::OwnHeights(const Case& settings, const OwnSums& own)
     : settings_(settings),
       moments_(own(Statistic::moments)),
-      drag_(own(Statistic::drag)),
-      thrust_(own(Statistic::local_forces)),
+      held_{own(kHeldForces[0]), own(kHeldForces[1]), own(kHeldForces[2])},
       scalars_(own(Statistic::scalar_moments)),
       offsets_(own(Statistic::wall_offsets)),
       spanwise_flux_(own(Statistic::spanwise_flux)) {}
@@ -29,6 +28,14 @@ WindowTotals OwnHeights::totals(Index place, const Window& window) const {
   for (Index j = moments_.box.y.begin; j < moments_.box.y.end; ++j)
     add_height(j, place, window, totals);
   return totals;
+}
+
+HeldForces OwnHeights::held_at(Index j, Index window) const {
+  HeldForces stored{};
+  for (const terms::Holder holder : terms::kHolders)
+    if (!held_.at(holder).box.empty())
+      stored.at(holder) = sums_at<DragSums<>>(held_.at(holder), j, window);
+  return old_drags_.sorted(j, stored);
 }
 
 void OwnHeights::add_height(Index j, Index window, const Window& samples,
@@ -63,13 +70,10 @@ void OwnHeights::add_height(Index j, Index window, const Window& samples,
       add_stress(side, {0, -wall.per_slip *
                                swing_.at_height(wall.cell, swing_.part_of_lost_phase(j, mean_w))});
   }
-  if (!drag_.box.empty()) {
-    const auto [x, z] = sums_at<DragSums<>>(drag_, j, window);
-    add_stress(0, {-dy * x / weight, -dy * z / weight});
-  }
-  if (!thrust_.box.empty()) {
-    const auto [x, z] = sums_at<DragSums<>>(thrust_, j, window);
-    totals.thrust = less(totals.thrust, {dy * x / weight, dy * z / weight});
+  for (std::size_t holder = 0; const auto [x, z] : held_at(j, window)) {
+    InPlane& total = holder == terms::kNoWall ? totals.thrust : totals.stress.at(holder);
+    total = less(total, {dy * x / weight, dy * z / weight});
+    ++holder;
   }
   for (Index n = 0; n < std::ssize(settings_.scalars); ++n) {
     const ScalarSettings& scalar = settings_.scalars[n];
@@ -106,13 +110,9 @@ void OwnHeights::add_momentum(Index place, const Window& window, double gain, do
     add(means[j].velocity, sums.u.first, sums.w.first - swing);
     add(means[j].flux, sums.uv,
         has_vw ? sums_at<SpanwiseFluxSums<>>(spanwise_flux_, j, place).vw : 0);
-    const auto add_force = [&](InPlane& mean, const ConstView& of_force) {
-      if (of_force.box.empty()) return;
-      const auto [x, z] = sums_at<DragSums<>>(of_force, j, place);
-      add(mean, x, z);
-    };
-    add_force(means[j].drag, drag_);
-    add_force(means[j].thrust, thrust_);
+    const auto [lower, upper, unheld] = held_at(j, place);
+    add(means[j].drag, lower.x + upper.x, lower.z + upper.z);
+    add(means[j].thrust, unheld.x, unheld.z);
   }
 }
 

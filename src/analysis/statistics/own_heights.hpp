@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "analysis/statistics/old_drags.hpp"
 #include "analysis/statistics/walls.hpp"
 #include "analysis/statistics/windows.hpp"
 
@@ -21,7 +22,7 @@ struct WindowTotals {
   double turbulent_energy, vv, mean_energy;
   InPlane flow;
   std::array<InPlane, 2> stress;
-  InPlane thrust;  // with which the turbines and the maps hold the fluid back
+  InPlane thrust;  // with which the forces that no wall holds keep the fluid back
   std::array<Scalar, kMostScalars> scalars;
 };
 
@@ -41,9 +42,13 @@ class OwnHeights {
 
  private:
   void add_height(Index j, Index window, const Window& samples, WindowTotals& totals) const;
+  HeldForces held_at(Index j, Index window) const;
 
   const Case& settings_;
-  ConstView moments_, drag_, thrust_, scalars_, offsets_, spanwise_flux_;
+  ConstView moments_;
+  std::array<ConstView, kHeldForces.size()> held_;
+  ConstView scalars_, offsets_, spanwise_flux_;
+  OldDrags old_drags_{settings_};
   Walls walls_ = walls_of(settings_);
   std::vector<FrictionWall> friction_walls_ = friction_walls(settings_);
   Swing swing_{settings_};

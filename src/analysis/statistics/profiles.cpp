@@ -102,18 +102,23 @@ WallNormalColumn between_faces(const std::vector<double>& faces) {
 }
 
 ShearStresses shear_stresses_of(const Averages& averages, const Case& settings) {
-  const auto drag = records_in<DragSums<>>(averages(Statistic::drag));
-  const auto thrust = records_in<DragSums<>>(averages(Statistic::local_forces));
   std::vector<MeanMomentum> rows;
-  for (const MomentSample& at : records_in<MomentSample>(averages(Statistic::moments)))
-    rows.push_back({{at.u.first, at.w.first},
-                    {at.uv, 0},
-                    {drag.empty() ? 0 : drag[rows.size()].x, 0},
-                    {thrust.empty() ? 0 : thrust[rows.size()].x, 0}});
+  for (const MomentSample& at : records_in<MomentSample>(averages(Statistic::moments))) {
+    const auto [lower, upper, unheld] = averages.held_forces(std::ssize(rows));
+    rows.push_back({{at.u.first, at.w.first}, {at.uv, 0}, {lower.x + upper.x, 0}, {unheld.x, 0}});
+  }
   return shear_stresses(rows, settings, 0);
 }
 
 }  // namespace
+
+HeldForces Averages::held_forces(Index j) const {
+  HeldForces stored{};
+  for (const terms::Holder holder : terms::kHolders)
+    if (const auto rows = records_in<DragSums<>>((*this)(kHeldForces.at(holder))); !rows.empty())
+      stored.at(holder) = rows[j];
+  return regime.old_drags.sorted(j, stored);
+}
 
 Quantity spectrum_of(std::span<const double> rows, Index spectra, Index spectrum, Along axis,
                      Abscissa heights, const Grid& grid) {
@@ -154,7 +159,7 @@ std::vector<Quantity> quantities_of(const Averages& averages, const Case& given)
 
   const ShearStresses stress = shear_stresses_of(averages, settings);
   add("stress/viscous", {2, 0}, between_faces(stress.viscous), kOdd);
-  if (terms::traits_of(settings).pulls_wall)
+  if (terms::traits_of(settings).pulls_wall || averages.regime.old_drags.has_any())
     add(relief_of(settings).exists() ? "stress/surface" : "stress/canopy", {2, 0},
         between_faces(stress.canopy));
   if (terms::traits_of(settings).is_local)

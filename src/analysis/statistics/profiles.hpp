@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "analysis/statistics/kinds.hpp"
+#include "analysis/statistics/old_drags.hpp"
 #include "analysis/statistics/quantity.hpp"
 #include "analysis/statistics/spectra.hpp"
 #include "analysis/statistics/symmetry.hpp"
@@ -13,9 +14,10 @@ namespace millrace::inline analysis {
 // What a whole span is like, by which the quantities of each part of it are defined too.
 struct Regime {
   bool is_sheared = true;
-  bool is_driven_past_walls = true;
+  bool flows_past_walls = true;  // as the function of that name finds
   std::array<bool, kMostScalars> has_source{};
   std::vector<double> fluid_shares;  // as fluid_shares_of gives them
+  OldDrags old_drags;
 };
 
 // Each statistic's mean rows, rising in height. It has none if no sample had it.
@@ -33,6 +35,8 @@ struct Averages : ByStatistic<std::vector<double>> {
     const MomentSample& at = records_in<MomentSample>((*this)(Statistic::moments))[j];
     return {at.u.first, at.w.first - swing[j]};
   }
+  // The means of the forces in plane j.
+  HeldForces held_forces(Index j) const;
 };
 
 // Below this share of the mean's square, the higher moments are lost in the mean's rounding.

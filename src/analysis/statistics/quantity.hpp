@@ -38,7 +38,7 @@ struct Coordinate {
   std::string name;
   Dimension dimension;
   std::vector<double> values;
-  bool is_height = false;  // in wall units it counts from the lower wall
+  bool is_height = false;  // in wall units it counts from level_of_ground
 };
 
 Coordinate coordinate_of(Abscissa abscissa, const Case& settings);

@@ -100,7 +100,7 @@ class ScalarProfiles {
 
   // Weighted by the flow past the walls, along its mean direction, if there is one.
   double bulk() const {
-    constexpr double kAtRest = 1e-6;
+    if (!averages_.regime.flows_past_walls) return (d_.dy * mean_).sum() / d_.dy.sum();
     InPlane flow{}, carried{};
     for (Index j = 0; j < settings_.grid.ny(); ++j) {
       const InPlane past = less(averages_.steady_velocity(j), mean_wall_velocity(settings_));
@@ -109,11 +109,6 @@ class ScalarProfiles {
         carried.at(axis) += d_.dy[j] * past.at(axis) * mean_[j];
       }
     }
-    const bool coasts = averages_.regime.is_sheared && is_driven_past_walls(settings_) &&
-                        !drives_of(settings_).pulsation &&
-                        norm(flow) > kAtRest * usual_speed(settings_);
-    if (!averages_.regime.is_driven_past_walls && !coasts)
-      return (d_.dy * mean_).sum() / d_.dy.sum();
     return dot(carried, flow) / dot(flow, flow);
   }
 

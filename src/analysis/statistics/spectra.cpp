@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "case/terms/wall_drags.hpp"
+
 namespace millrace::inline analysis {
 namespace {
 
@@ -19,7 +21,8 @@ std::vector<Index> spectra_planes(const Case& settings) {
     const FlowSettings& flow = settings.flow;
     for (const double y_plus : {15, 100})
       if (y_plus * flow.viscosity < 0.6 * flow.expected_friction_velocity)
-        heights.push_back(y_plus * flow.viscosity / flow.expected_friction_velocity - 1);
+        heights.push_back(y_plus * flow.viscosity / flow.expected_friction_velocity - 1 +
+                          terms::wall_survey_of(settings).level);
   }
   std::set<Index> planes;
   for (const double y : heights) planes.insert(cell_at_height(settings.grid, y));

@@ -63,13 +63,9 @@ double bulk_velocity_of(const std::vector<Quantity>& quantities, const Grid& gri
 }
 
 Regime regime_of(const Case& settings, const Convergence& span) {
-  const std::array times{span.total.first_time, middle_time(span.total), span.total.last_time};
-  const auto is_driven = [&](double time) {
-    return is_driven_past_walls(steady_at(settings, time));
-  };
   Regime regime{.is_sheared = span.is_sheared,
-                .is_driven_past_walls = std::ranges::any_of(times, is_driven),
-                .fluid_shares = fluid_shares_of(settings)};
+                .fluid_shares = fluid_shares_of(settings),
+                .old_drags = OldDrags(settings)};
   for (std::size_t n = 0; const ScalarSettings& scalar : span.held.scalars)
     regime.has_source.at(n++) =
         scalar.source != 0 || terms::mapped_sources(span.held, scalar).greatest > 0;
@@ -92,6 +88,10 @@ Statistics::Statistics(const Case& settings, Windows windows, ArraySource& array
   convergence_ = judge(
       settings, stored_, sums_of, [](std::span<double>) {}, span);
   regime_ = regime_of(settings, convergence_);
+  if (regime_.old_drags.are_mixed()) {
+    convergence_.friction_velocity = convergence_.re_tau = kUnknown;
+    convergence_.re_tau_error.reset();
+  }
   symmetry_ = symmetry_of(settings, total().first_time, total().last_time);
   if (stored_.are_locked_to_walls(settings, convergence_.windows, costly_period(settings)))
     forget_evenly_spaced_costly_samples();
@@ -104,8 +104,11 @@ Statistics::Statistics(const Case& settings, Windows windows, ArraySource& array
       windows_.push_back(stored_.all[place]);
     }
 
-  quantities_ =
-      quantities_of(average(convergence_.estimator.gains()), with_wind_of(total(), settings));
+  Averages whole = average(convergence_.estimator.gains());
+  regime_.flows_past_walls =
+      flows_past_walls(whole, with_walls_shifted(settings, whole.wall_shifts));
+  whole.regime = regime_;
+  quantities_ = quantities_of(whole, with_wind_of(total(), settings));
   for (Quantity& quantity : quantities_) {
     quantity.errors.assign(quantity.values.size(), kUnknown);
     if (places_.empty()) quantity.values = quantity.errors;
@@ -132,7 +135,7 @@ void Statistics::give_plain_means_to_unfitted_scalars() {
 
 void Statistics::withhold_spoilt(std::span<Quantity> quantities) const {
   if (spoilt_ == Spoilt::kept) return;
-  for (Quantity& quantity : quantities) withhold(quantity, settings_, convergence_);
+  for (Quantity& quantity : quantities) withhold(quantity, settings_, convergence_, regime_);
 }
 
 // The bulk's speed comes first.
@@ -400,7 +403,7 @@ Quantity Statistics::in_wall_units(Quantity quantity) const {
 }
 
 Coordinate Statistics::in_wall_units(Coordinate coordinate) const {
-  const double origin = coordinate.is_height ? settings_.grid.y_faces.front() : 0;
+  const double origin = coordinate.is_height ? level_of_ground(settings_) : 0;
   for (double& value : coordinate.values)
     value = (value - origin) / wall_unit(coordinate.dimension, quantities_, friction_velocity());
   if (coordinate.dimension.length != 0 || coordinate.dimension.velocity != 0)

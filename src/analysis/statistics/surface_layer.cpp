@@ -47,7 +47,8 @@ void add_surface_layer_quantities(const Averages& averages, const Case& settings
     quantities.back().mirror = 0;
   };
   const std::vector<double>& faces = settings.grid.y_faces;
-  const Column height = means(Column(faces.data(), faces.size())) - faces.front();
+  Column height = means(Column(faces.data(), faces.size())) - level_of_ground(settings);
+  height[height <= 0.0] = std::nan("");
   const double wall_stress = size_of_stress(steady_stresses(averages, settings)[0], settings);
   const double u_tau = std::sqrt(wall_stress);
   const Column steady_w =

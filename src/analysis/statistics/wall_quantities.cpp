@@ -13,11 +13,36 @@ std::array<InPlane, 2> steady_stresses(const Averages& averages, const Case& set
     const auto [u, w] = averages.steady_velocity(wall.cell);
     stresses.at(side++) = wall.stress(u, w);
   }
-  for (Index j = 0; const DragSums<>& drag : records_in<DragSums<>>(averages(Statistic::drag))) {
-    stresses[0][0] -= settings.grid.dy(j) * drag.x;
-    stresses[0][1] -= settings.grid.dy(j++) * drag.z;
+  for (Index j = 0; j < settings.grid.ny(); ++j) {
+    const HeldForces held = averages.held_forces(j);
+    const double dy = settings.grid.dy(j);
+    for (const terms::Holder wall : {terms::kLowerWall, terms::kUpperWall})
+      stresses.at(wall) = less(stresses.at(wall), {dy * held.at(wall).x, dy * held.at(wall).z});
   }
   return stresses;
+}
+
+bool flows_past_walls(const Averages& averages, const Case& settings) {
+  constexpr double kAtRest = 1e-6;     // of the speed that the case may reach
+  constexpr double kLeastOfRms = 0.1;  // of the velocity along that flow, over all places and times
+  const InPlane walls = mean_wall_velocity(settings);
+  const auto rows = records_in<MomentSample>(averages(Statistic::moments));
+  const auto volume_mean = [&](const auto& of_plane) {
+    double sum = 0;
+    for (Index j = 0; j < std::ssize(rows); ++j)
+      sum += settings.grid.dy(j) * of_plane(rows[j], less(averages.steady_velocity(j), walls));
+    return sum / height_of(settings.grid);
+  };
+  const InPlane flow{volume_mean([](const auto& /*at*/, InPlane past) { return past[0]; }),
+                     volume_mean([](const auto& /*at*/, InPlane past) { return past[1]; })};
+  const double speed = norm(flow);
+  if (!(speed > kAtRest * std::max(usual_speed(settings), settings.flow.viscosity))) return false;
+  const InPlane way{flow[0] / speed, flow[1] / speed};
+  const double square = volume_mean([&](const MomentSample& at, InPlane past) {
+    return dot(way, past) * dot(way, past) + way[0] * way[0] * central(at.u).second +
+           way[1] * way[1] * central(at.w).second;
+  });
+  return speed > kLeastOfRms * std::sqrt(square);
 }
 
 double veer_of(InPlane direction, const Case& settings) {
@@ -59,6 +84,15 @@ void add_wall_quantities(const Averages& averages, const Case& settings,
   }
   // The mean power of walls that change is no product of means.
   if (!has_moving_walls(settings) || averages.walls_change) return;
+  // A canopy slides with its wall, and a map does not. The sums do not tell the two apart.
+  const bool has_maps =
+      !terms::wall_survey_of(settings).covers.empty() || averages.regime.old_drags.has_any();
+  if (has_maps && settings.canopy.drag != 0) return;
+  for (std::size_t side = 0; has_maps && side < walls.size(); ++side) {
+    const MomentSample& at =
+        records_in<MomentSample>(averages(Statistic::moments))[walls[side].cell];
+    stress.at(side) = walls[side].stress(at.u.first, at.w.first - averages.swing_on_walls);
+  }
   const auto waves = records_in<WallWaveSums<>>(averages(Statistic::wall_wave));
   add("power", {3, 0}, [&](auto side) {
     const FrictionWall& wall = walls[side];

@@ -4,6 +4,7 @@
 
 #include "case/ground.hpp"
 #include "case/terms/traits.hpp"
+#include "case/terms/wall_drags.hpp"
 
 namespace millrace::inline analysis {
 
@@ -40,15 +41,12 @@ double size_of_stress(InPlane stress, const Case& settings) {
 // A flow that has lost its drive coasts, unless convection takes over.
 bool is_sheared(const Case& settings, const Case& held) {
   return !is_buoyant(settings) || greatest_friction_velocity(held) != 0 ||
+         terms::maps_shear_planes(held) ||
          (greatest_friction_velocity(settings) != 0 && convective_speed(held) == 0);
 }
 
-// Under rotation about y the fluid stays behind walls that move, even if nothing drives it.
-bool is_driven_past_walls(const Case& settings) {
-  constexpr double kRounding = 1e-12;
-  return norm(through_flow(settings)) > kRounding * usual_speed(settings) ||
-         (settings.flow.rotation[kV] != 0 && !settings.flow.geostrophic_wind &&
-          mean_wall_velocity(settings) != InPlane{});
+double level_of_ground(const Case& settings) {
+  return settings.grid.y_faces.front() + relief_of(settings).mean_height;
 }
 
 bool has_unsteady_mean(const Case& settings) { return !terms::traits_of(settings).steady_mean; }

@@ -37,8 +37,8 @@ double size_of_stress(InPlane stress, const Case& settings);
 // `held` is the case as held_within gives it for a span.
 bool is_sheared(const Case& settings, const Case& held);
 
-// By the drive of time 0.
-bool is_driven_past_walls(const Case& settings);
+// The y from which heights count: that of the lower wall, or the ground's mean.
+double level_of_ground(const Case& settings);
 
 // Whether the planes' mean velocity swings of itself: with the walls, or in the inertial
 // oscillation that rotation about y allows. That is no turbulence, so moments are then about each
@@ -53,8 +53,8 @@ std::vector<double> fluid_below_faces(const Case& settings, int component);
 struct MeanMomentum {
   InPlane velocity;  // in the walls' frame
   InPlane flux;      // uv and vw, on the lower face
-  InPlane drag;      // the force of the canopy, or of the ground
-  InPlane thrust;    // that of the turbines and the maps
+  InPlane drag;      // the force of all that the walls hold
+  InPlane thrust;    // that of the turbines, and of the other maps
 };
 
 // The shear stresses along one axis on all the faces. A force counts as the stress that would

@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "analysis/statistics/walls.hpp"
+#include "case/ground.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -16,6 +17,42 @@ constexpr const char* kBecauseOfWave =
 constexpr const char* kBecauseOfRolls =
     "The errors are withheld, since another seed may settle in another pattern of rolls. Take them "
     "from the spread of several seeds.";
+constexpr const char* kBecauseOfGround =
+    "It is withheld at the heights that cut the ground, since the pressure in the ground, and the "
+    "shear on the wall under it, have no meaning.";
+constexpr const char* kBecauseOfOldDrags =
+    "The walls' stresses and all that is scaled by them are withheld, since the release that began "
+    "this job summed the drag that stands on a wall with other forces. A new job, which may start "
+    "from this one, gives them.";
+
+bool needs_wall_stress(const std::string& name) {
+  static const std::regex kNeeds(
+      "walls/(stress_.|re_tau|veer|obukhov_length|roughness_.*)|surface_layer/phi_m|"
+      "scalars/.*/phi_h|stress/(canopy|surface|forces)");
+  return std::regex_match(name, kNeeds);
+}
+
+bool needs_whole_plane_of_fluid(const std::string& name) {
+  static const std::regex kNeeds(
+      "moments/(p_mean|[puvw]p)|(skewness|flatness)/p|pdfs/wall_shear/.|"
+      "((spectra|spectrograms|correlations)/.|spectra_2d)/pp");
+  return std::regex_match(name, kNeeds);
+}
+
+void withhold_in_ground(Quantity& quantity, const Case& settings) {
+  const auto ground = ground_of(settings);
+  if (!ground || !needs_whole_plane_of_fluid(quantity.name)) return;
+  const std::vector<double> heights = coordinate_of(quantity.abscissae.front(), settings).values;
+  const std::size_t width = quantity.values.size() / heights.size();
+  for (std::size_t n = 0; n < heights.size(); ++n) {
+    const Index j = cell_at_height(settings.grid, heights[n]);
+    if (ground->components[kU].open_share[j] == 1 && ground->components[kW].open_share[j] == 1)
+      continue;
+    quantity.why_no_values = quantity.why_no_errors = kBecauseOfGround;
+    for (auto* numbers : {&quantity.values, &quantity.errors, &quantity.errors_in_wall_units})
+      if (!numbers->empty()) std::ranges::fill(std::span(*numbers).subspan(n * width, width), NAN);
+  }
+}
 
 // The wave is in w, and varies along x and y.
 bool is_spoilt_by_wave(const std::string& name) {
@@ -36,8 +73,13 @@ std::string_view why_no_errors(const Convergence& span) {
   return span.has_free_rolls ? kBecauseOfRolls : "";
 }
 
-void withhold(Quantity& quantity, const Case& settings, const Convergence& span) {
-  if (counts_wave_as_turbulence(settings) && is_spoilt_by_wave(quantity.name)) {
+void withhold(Quantity& quantity, const Case& settings, const Convergence& span,
+              const Regime& regime) {
+  withhold_in_ground(quantity, settings);
+  if (regime.old_drags.are_mixed() && needs_wall_stress(quantity.name)) {
+    quantity.why_no_values = quantity.why_no_errors = kBecauseOfOldDrags;
+    blank(quantity.values);
+  } else if (counts_wave_as_turbulence(settings) && is_spoilt_by_wave(quantity.name)) {
     quantity.why_no_values = quantity.why_no_errors = kBecauseOfWave;
     blank(quantity.values);
   } else if (span.has_free_rolls) {
@@ -53,6 +95,7 @@ std::string remarks_on_withheld(const Case& settings, const Convergence& span) {
   std::string remarks;
   if (counts_wave_as_turbulence(settings)) remarks.append(" ").append(kBecauseOfWave);
   if (span.batches() > 0 && span.has_free_rolls) remarks.append(" ").append(kBecauseOfRolls);
+  if (OldDrags(settings).are_mixed()) remarks.append(" ").append(kBecauseOfOldDrags);
   return remarks;
 }
 

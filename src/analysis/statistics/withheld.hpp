@@ -4,7 +4,7 @@
 #include <string>
 
 #include "analysis/statistics/convergence.hpp"
-#include "analysis/statistics/quantity.hpp"
+#include "analysis/statistics/profiles.hpp"
 
 namespace millrace::inline analysis {
 
@@ -17,8 +17,10 @@ bool counts_wave_as_turbulence(const Case& settings);
 // This says so in a sentence or two, and is empty for any other flow.
 std::string_view why_no_errors(const Convergence& span);
 
-// Blanks whichever of its values and errors a wave or the rolls spoil.
-void withhold(Quantity& quantity, const Case& settings, const Convergence& span);
+// Blanks whichever of its values and errors are spoilt by a wave, the rolls, the ground, or the
+// sums of an earlier release.
+void withhold(Quantity& quantity, const Case& settings, const Convergence& span,
+              const Regime& regime);
 
 // Sentences for the verdict, each after a space. Empty if nothing is withheld.
 std::string remarks_on_withheld(const Case& settings, const Convergence& span);

@@ -58,6 +58,42 @@ std::vector<double> strongest_by_plane(const CellMap& map, double factor, Index 
   return strongest;
 }
 
+using Shares = std::array<Forces::Share, kHolders.size()>;
+
+// `whole` has the map's lines.
+Shares shares_of(const CellMap& map, const MapLines& whole, Forces::Kind kind, const Case& c) {
+  Shares shares;
+  if (kind == Forces::kAlongY || kind == Forces::kSource) return shares;
+  const Box& window = map.window();
+  const std::span<const float> all = map.values();
+  const bool may_be_held = kind >= Forces::kLinearDrag && !wall_survey_of(c).covers.empty();
+  const std::vector holders = may_be_held ? holders_of(map, c) : std::vector(all.size(), kNoWall);
+  for (const Holder holder : kHolders) {
+    auto& [lines, planes] = shares.at(holder);
+    std::vector<float> own(all.size());
+    for (Index n = 0; n < std::ssize(all); ++n) {
+      if (holders[n] != holder || all[n] == 0) continue;
+      own[n] = all[n];
+      const Index j = window.y.begin + n / (window.z.size() * window.x.size());
+      planes = {planes.empty() ? j : planes.begin, j + 1};
+    }
+    if (planes.empty()) continue;
+    if (map.period().y.size() == 1) planes = {0, c.grid.ny()};
+    lines = std::ranges::equal(own, all) ? whole : MapLines(map.period(), window, own);
+  }
+  return shares;
+}
+
+// Of the mean of one of the drags of a table of [[forces]].
+double share_of_walls(const Case& settings, Index force, Forces::Kind kind) {
+  double share = 0;
+  for (const Cover& cover : wall_survey_of(settings).covers)
+    if (cover.force == force &&
+        kind == (cover.is_linear ? Forces::kLinearDrag : Forces::kQuadraticDrag))
+      share += cover.share;
+  return std::min(share, 1.0);
+}
+
 double size_of(const Polyline& factor) { return std::max(factor.greatest(), -factor.least()); }
 
 }  // namespace
@@ -79,7 +115,9 @@ KeyTable Forces::keys() {
 
 // A pattern that varies along both x and z may be oblique, and then turns the flow.
 Traits Forces::traits(const Case& settings) {
-  Traits traits{.steady_mean = true, .is_local = true};
+  Traits traits{.steady_mean = true,
+                .pulls_wall = !wall_survey_of(settings).covers.empty(),
+                .is_local = true};
   bool turns = false;
   for (const MappedForce& force : of(settings)) {
     traits.steady_mean &= !force.factor.varies();
@@ -123,10 +161,13 @@ Forces::Sizes Forces::sizes(const Case& settings, Kind kind, std::string_view sc
 
 double Forces::mean(const Case& settings, Kind kind, double from, double to) {
   double sum = 0;
-  for (const MappedForce& force : of(settings))
+  for (Index number = 0; const MappedForce& force : of(settings)) {
+    const double unheld = 1 - share_of_walls(settings, number++, kind);
     for (const auto& [name, map] : force.maps)
       if (kind_of(name) == kind)
-        sum += (to > from ? force.factor.mean(from, to) : force.factor.at(from)) * map.mean();
+        sum +=
+            (to > from ? force.factor.mean(from, to) : force.factor.at(from)) * map.mean() * unheld;
+  }
   return sum;
 }
 
@@ -143,8 +184,9 @@ Forces::Forces(const Case& settings) : settings_(&settings) {
                         settings.scalars.begin();
     for (const auto& [name, map] : force.maps) {
       const Kind kind = kind_of(name);
-      parts.push_back({MapLines(map), kind, kind + static_cast<int>(kind == kSource ? scalar : 0),
-                       &force.factor,
+      const MapLines lines(map);
+      parts.push_back({lines, shares_of(map, lines, kind, settings), kind,
+                       kind + static_cast<int>(kind == kSource ? scalar : 0), &force.factor,
                        strongest_by_plane(map, size_of(force.factor), settings.grid.ny())});
     }
   }

@@ -47,9 +47,16 @@ class Forces {
   // Sources count only if they feed the scalar of that name. It does not allocate.
   static Sizes sizes(const Case& settings, Kind kind, std::string_view scalar = {});
   // Of a force or a drag, with its sign: over the volume, and between two times that may be equal.
+  // It leaves out the drag that the walls hold.
   static double mean(const Case& settings, Kind kind, double from, double to);
   // Whether the factor of any force or drag varies.
   static bool push_changes(const Case& settings);
+
+  // The cells of a map that one Holder has.
+  struct Share {
+    MapLines lines;
+    Range planes;  // outside which it has none
+  };
 
   // One map.
   struct Plane : PlaneDefaults {
@@ -85,7 +92,15 @@ class Forces {
       return value * sqrt(squared);
     }
 
+    std::optional<Plane> held_by(Holder holder) const {
+      if (!shares[holder].planes.contains(j)) return std::nullopt;
+      Plane part = *this;
+      part.lines = &shares[holder].lines;
+      return part;
+    }
+
     const MapLines* lines = nullptr;
+    const Share* shares = nullptr;  // by Holder
     Kind kind = kAlongX;
     int target = kU;  // the field of a force or a source
     Index j = 0;
@@ -103,6 +118,7 @@ class Forces {
       if (part.strongest[where.j] != 0)
         keep(Plane{{},
                    &part.lines,
+                   part.shares.data(),
                    part.kind,
                    part.target,
                    where.j,
@@ -117,6 +133,7 @@ class Forces {
  private:
   struct Part {
     MapLines lines;
+    std::array<Share, kHolders.size()> shares;
     Kind kind;
     int target;
     const Polyline* factor;

@@ -46,6 +46,7 @@
 #include "case/key_rows.hpp"
 #include "case/terms/reach.hpp"
 #include "case/terms/traits.hpp"
+#include "case/terms/wall_drags.hpp"
 #include "grid/horizontal.hpp"
 #include "grid/shift.hpp"
 
@@ -90,7 +91,7 @@ struct PlaneDefaults {
   // Only for a force that is weight(field) times the field's own fluctuation. Between projections
   // that gathers a mean, and what the force makes of it is then taken back.
   static constexpr bool kDampsOnly = false;
-  static constexpr bool kPullsWall = false;  // as in Traits
+  static constexpr bool kPullsWall = false;  // the lower wall holds all of it
   static constexpr bool kReadsScalars = false;
   static constexpr bool kStandsInPlace = false;  // its mean counts with that of the local terms
   static constexpr bool kIsImplicit = false;     // the stages do not add `at`, which only measures
@@ -109,6 +110,15 @@ template <class Plane>
 inline constexpr bool kWorksInFull = !requires(const Plane& plane) {
   plane.working_part();
 };
+
+// The part of a force along the walls whose reaction that holder takes, if it has any. A Plane that
+// may have several holders says so with a member `held_by`.
+template <class Plane>
+std::optional<Plane> part_held_by(const Plane& plane, Holder holder) {
+  if constexpr (requires { plane.held_by(holder); }) return plane.held_by(holder);
+  if (holder != (Plane::kPullsWall ? kLowerWall : kNoWall)) return std::nullopt;
+  return plane;
+}
 
 // By the computing frame at some time, less whole lengths of the box.
 inline double distance_travelled(const Case& settings, double time) {

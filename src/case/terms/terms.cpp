@@ -9,6 +9,7 @@ std::vector<KeyTable> key_tables() {
   for_each_kind<Term>([&]<class Kind>() {
     if constexpr (requires { Kind::keys(); }) tables.push_back(Kind::keys());
   });
+  tables.push_back(wall_survey_table());
   return tables;
 }
 

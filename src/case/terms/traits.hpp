@@ -21,7 +21,7 @@ struct Traits {
   bool steady_mean = false;     // it does not keep the planes' means moving
   bool smooth = false;          // it makes no strong small eddies, which need finely rounded ghosts
   std::array<bool, kMostScalars> odd_scalars{};
-  bool pulls_wall = false;  // the lower wall takes its reaction, which counts in that wall's stress
+  bool pulls_wall = false;      // a wall takes its reaction, which counts in that wall's stress
   bool takes_momentum = false;  // it pushes or drags the fluid, and no wall's stress counts that
   bool is_local = false;        // its mean force has sums of its own in the saved statistics
   // It varies along that axis in the walls' frame, and so ties the flow to its place.

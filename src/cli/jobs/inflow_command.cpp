@@ -44,6 +44,11 @@ void inflow(const InflowRequest& request) {
       wind.records, wind.interval,
       *request.speed / std::cos(wind.direction * std::numbers::pi / 180), std::abs(wind.direction),
       wind.direction < 0 ? "right" : "left", wind.plane);
+  if (wind.crest > 0)
+    fmt::print(
+        "Heights count from the ground's mean along that plane, which is {:.4g} m above the lower "
+        "wall. The file begins above its highest point, which is {:.4g} m up.\n",
+        wind.ground, std::max(wind.crest - wind.ground, 0.0));
   if (wind.has_ended_early)
     remark(
         fmt::format("Warning: {} ends before another plane, so the case has dropped or changed it",
@@ -58,9 +63,9 @@ Command inflow_command() {
           "Write an exported plane across x as a TurbSim file, for a turbine code",
           {{"DIR", &request->results, "A folder of results", kRequired},
            {"--out", &request->out, "The .bts file to write", kRequired},
-           {"--height", &request->height, "The layer's depth in metres, from the ground to y = 0",
+           {"--height", &request->height, "The layer's depth in metres, from y = -1 to y = 0",
             kRequired},
-           {"--hub", &request->hub, "The hub's height in metres", kRequired},
+           {"--hub", &request->hub, "The hub's height above the ground, in metres", kRequired},
            {"--speed", &request->speed, "The mean of u at the hub, in metres a second", kRequired},
            {"--plane", &request->plane, "N, for planes/x_N.h5; by default the first still in use"}},
           [request] { inflow(*request); }};

@@ -87,7 +87,7 @@ const std::vector<std::pair<const char*, const char*>> kOfStatistics{
     {"scalars/([^/]*)/budgets/(.*)/(.*)", "budget of the $2 of $1: $3"},
     {"scalars/([^/]*)/(.*)", "$2 of $1"},
     {"(spectra_|wall_)?y", "wall-normal position"},
-    {"(spectra_|wall_)?y_plus", "height above the lower wall"},
+    {"(spectra_|wall_)?y_plus", "height above the lower wall, or the ground's mean"},
     {"k([xz])(_plus)?", "wavenumber along $1"},
     {"r([xz])(_plus)?", "separation along $1"},
     {"deviation", "deviation from the mean, in standard deviations"},

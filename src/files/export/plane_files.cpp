@@ -1,6 +1,7 @@
 // The files of planes and boxes.
 #include <sstream>
 
+#include "analysis/records/lattice_readings.hpp"
 #include "case/lattice.hpp"
 #include "case/phases.hpp"
 #include "files/export/aligned_cells.hpp"
@@ -93,7 +94,9 @@ class PlaneReader {
         lattice_(plane, settings.grid),
         stored_(plane.is_on_lattice()
                     ? std::array{lattice_.z.points(), Range{0, lattice_.x.count * lattice_.y.count}}
-                    : axes_of(plane, settings.grid.cells())) {}
+                    : axes_of(plane, settings.grid.cells())) {
+    if (!plane.derived.empty()) readings_.emplace(settings, plane);
+  }
 
   void read(ArraySource& arrays, const Stretch& stretch, Range records, const Visitor& visit) {
     const Index layers = plane_.layers(), in_layer = plane_.single_precision ? 2 : 1;
@@ -109,7 +112,7 @@ class PlaneReader {
         for (Index variable = first; variable < std::min(first + in_layer, plane_.quantities());
              ++variable) {
           unpack({values.line(layer, slab.z.begin), static_cast<std::size_t>(values.stride_y)},
-                 variable, stretch.instants[record]);
+                 variable, stretch.instants[record], slab.z);
           const WordSum unpacked = word_sum(own_);
           visit(variable, part_of(record, slab.z), own_);
           require_as_read(word_sum(own_), unpacked, name);
@@ -120,7 +123,7 @@ class PlaneReader {
   }
 
  private:
-  void unpack(std::span<const double> layer, Index variable, const Instant& at) {
+  void unpack(std::span<const double> layer, Index variable, const Instant& at, Range rows) {
     const bool is_p = variable < std::ssize(plane_.variables) && plane_.variables[variable] == "p";
     const double mean = is_p ? at.mean_pressure : 0;
     const auto value_of = [&, is_single = plane_.single_precision](double stored) {
@@ -132,13 +135,18 @@ class PlaneReader {
       if (plane_.aligned && plane_.normal != "x") shift_to_walls(own_, settings_, at.time);
       return;
     }
+    const std::vector<double> response =
+        readings_ ? readings_->response_to_pressure(variable, rows) : std::vector<double>();
     // A lattice is stored with y fastest.
     const Index heights = lattice_.y.count;
     const Index width = plane_.normal == "x" ? std::ssize(layer) / heights : lattice_.x.count;
     for (Index first = 0; first < std::ssize(layer); first += heights * width)
       for (Index y = 0; y < heights; ++y)
-        for (Index n = 0; n < width; ++n)
-          own_[first + y * width + n] = value_of(layer[first + n * heights + y]);
+        for (Index n = 0; n < width; ++n) {
+          const Index place = first + n * heights + y;
+          own_[first + y * width + n] =
+              value_of(layer[place]) - (response.empty() ? 0 : at.mean_pressure * response[place]);
+        }
   }
 
   std::vector<Range> part_of(Index record, Range rows) const {
@@ -153,6 +161,7 @@ class PlaneReader {
   const Case& settings_;
   Lattice lattice_;
   std::array<Range, 2> stored_;  // the two axes of a layer
+  std::optional<LatticeReadings> readings_;
   std::vector<double> fetched_, own_;
 };
 

@@ -56,8 +56,7 @@ WallProfiles profiles_in(const Path& folder, const Json& summary, const std::str
       profiles.columns[name] = values;
   profiles.own_y_plus.clear();
   profiles.label = fmt::format("{}, Reτ {:.0f}", label, re_tau);
-  std::erase_if(profiles.y_plus, [&](double y) { return y > re_tau * (1 + 1e-9); });
-  for (auto& [name, values] : profiles.columns) values.resize(profiles.y_plus.size());
+  profiles.keep_lower_part(re_tau);
   return profiles;
 }
 

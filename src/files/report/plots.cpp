@@ -7,6 +7,7 @@
 #include "analysis/statistics/scalar_quantities.hpp"
 #include "analysis/statistics/walls.hpp"
 #include "analysis/statistics/withheld.hpp"
+#include "case/relief.hpp"
 #include "case/units.hpp"
 #include "files/export/writers.hpp"
 #include "files/report/profile_figures.hpp"
@@ -73,7 +74,7 @@ void add_profiles(const Statistics& statistics, const Case& settings, Json& figu
   // A laminar flow's fluctuations are only rounding errors.
   const bool laminar = std::ranges::max(profiles.columns.at("vv")) < 1e-20;
   std::erase_if(profiles.columns, [&](const auto& of) {
-    return laminar && of.first != "u_mean" && of.first != "moments_speed";
+    return laminar && !of.first.ends_with("u_mean") && !of.first.ends_with("_speed");
   });
   add_profile_figures(profiles, figures);
   if (!laminar) add_spectrum_figures(statistics, settings, figures);
@@ -106,6 +107,16 @@ std::string about_walls(const Statistics& statistics, const Case& settings) {
   return text.find("±") == std::string::npos ? text : text + " Each ± there is one standard error.";
 }
 
+std::string_view about_heights(const Statistics& statistics, const Case& settings) {
+  if (std::isnan(statistics.re_tau())) return "There are no wall units.";
+  if (!statistics.has_wall_units()) return "There is no mean wall stress, and so no wall units.";
+  if (statistics.symmetry().folds) return "Profiles against y⁺ are folded over both halves.";
+  if (!relief_of(settings).exists()) return "Profiles against y⁺ are of the lower wall.";
+  return "Heights and y⁺ count from the ground's mean height. The mean velocities and their "
+         "variances are of the fluid alone; below the crests, all other profiles and the spectra "
+         "include the solid ground, where the velocity is 0.";
+}
+
 std::string note_on(const Statistics* statistics, const Case& settings) {
   if (statistics == nullptr) return "Profiles and slices need a save, and the job has none.";
   if (statistics->total().samples == 0)
@@ -117,10 +128,7 @@ std::string note_on(const Statistics* statistics, const Case& settings) {
       "{} The average covers t = {:.5g} to {:.5g}, or {:.3g} eddy turnovers{}.{} {} {}",
       convergence.verdict, convergence.total.first_time, convergence.total.last_time,
       convergence.turnovers, convergence.transient_end ? ", and leaves out the transient" : "",
-      about_walls(*statistics, settings),
-      !statistics->has_wall_units()  ? "There is no mean wall stress, and so no wall units."
-      : statistics->symmetry().folds ? "Profiles against y⁺ are folded over both halves."
-                                     : "Profiles against y⁺ are of the lower wall.",
+      about_walls(*statistics, settings), about_heights(*statistics, settings),
       convergence.batches() == 0
           ? "It is too short for error bands."
           : fmt::format("Bands are two standard errors, from {} batches.", convergence.batches()));

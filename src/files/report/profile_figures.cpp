@@ -79,6 +79,13 @@ const std::vector<ProfilePlot> kPlots{
      {{"u", "flatness_u"}, {"v", "flatness_v"}, {"w", "flatness_w"}, {"p", "flatness_p"}}},
 };
 
+// A column, and one that is drawn in its place if the profiles have it. The last of them wins. Over
+// ground that is the fluid's own average. Where the wall moves or the wind turns, the law of the
+// wall is about the relative speed.
+const std::vector<std::pair<std::string, std::string>> kStandIns{
+    {"u_mean", "fluid_u_mean"}, {"uu", "fluid_uu"},          {"vv", "fluid_vv"},
+    {"ww", "fluid_ww"},         {"u_mean", "moments_speed"}, {"u_mean", "fluid_speed"}};
+
 // Those of every flow, and then those of each scalar that any source has.
 std::vector<ProfilePlot> plots_for(std::span<const WallProfiles> sources) {
   static const std::regex kOfScalar(
@@ -127,9 +134,9 @@ std::optional<Json> curve_of(std::string_view name, const WallProfiles& profiles
   const auto column = [&](const std::string& wanted) {
     return profiles.columns.contains(wanted) ? profiles.columns.at(wanted) : Values();
   };
-  // Where the wall moves or the wind turns, the law of the wall is about the relative speed.
-  const bool by_speed = line.column == "u_mean" && profiles.columns.contains("moments_speed");
-  const std::string shown = by_speed ? "moments_speed" : line.column;
+  std::string shown = line.column;
+  for (const auto& [usual, better] : kStandIns)
+    if (usual == line.column && profiles.columns.contains(better)) shown = better;
   Values values = column(shown), errors = column(shown + "_error");
   if (values.empty()) return std::nullopt;
   const Values& heights = profiles.heights_of(shown);
@@ -190,7 +197,9 @@ bool is_drawn(const std::string& column) {
   for (const ProfilePlot& plot : plots_for({&alone, 1}))
     for (const DrawnColumn& line : plot.lines)
       if (column == line.column || column == line.column + "_error") return true;
-  return column == "moments_speed" || column == "moments_speed_error";
+  return std::ranges::any_of(kStandIns, [&](const auto& pair) {
+    return column == pair.second || column == pair.second + "_error";
+  });
 }
 
 }  // namespace millrace::inline files

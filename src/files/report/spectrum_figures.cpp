@@ -4,7 +4,7 @@
 #include <numbers>
 
 #include "analysis/statistics/spectra.hpp"
-#include "case/ground.hpp"
+#include "analysis/statistics/walls.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -54,16 +54,13 @@ Json spectra_at(const Statistics& statistics, const Case& settings, Along axis, 
   };
   std::vector<Json> series;
   const Index j = spectra_planes(settings)[place];
-  const auto ground = ground_of(settings);
-  const bool cuts_ground = ground && ground->components[kU].open_share[j] < 1;
   for (const std::string_view name : {"uu", "vv", "ww", "pp"}) {
-    if (cuts_ground && name == "pp") continue;  // the pressure there has no meaning
     const Quantity energy = statistics.in_wall_units(
         *statistics.find(fmt::format("spectra/{}/{}", name_of(axis), name)));
     series.push_back(
         curve(name, {k.begin() + 1, k.end()}, density(energy.values), density(energy.errors)));
   }
-  const double height = 1 - std::abs(settings.grid.y(j));
+  const double y = settings.grid.y(j), height = std::min(y - level_of_ground(settings), 1 - y);
   Json spectra = figure(
       fmt::format("Spectra in {} at y⁺ = {:.0f}", name_of(axis), height * statistics.re_tau()),
       logarithmic(fmt::format("k{} h", name_of(axis))), logarithmic("E⁺ / h"), series);
@@ -122,7 +119,9 @@ void add_spectrum_figures(const Statistics& statistics, const Case& settings, Js
       figures.push_back(spectra_at(statistics, settings, axis, heights.part(n, shown).begin));
 
   const Grid& grid = settings.grid;
-  if (std::min({grid.nx, grid.nz, 2 * cell_at_height(grid, 0)}) < kFewestCellsForMaps) return;
+  if (std::min({grid.nx, grid.nz, 2 * cell_at_height(grid, 0)}) < kFewestCellsForMaps ||
+      level_of_ground(settings) >= grid.y(cell_at_height(grid, 0) - 1))
+    return;
   for (const Along axis : kAlongWalls)
     for (const std::string_view pair : {"uu", "vv", "ww", "uv"}) {
       const std::string name = fmt::format("spectrograms/{}/{}", name_of(axis), pair);

@@ -27,7 +27,7 @@ class SurfaceFigures {
         settings_(settings),
         figures_(figures),
         heights_(coordinate_of(Abscissa::y, settings).values) {
-    for (double& y : heights_) y -= settings.grid.y_faces.front();
+    for (double& y : heights_) y -= level_of_ground(settings);
   }
 
   void add_ratios() const {
@@ -70,9 +70,10 @@ class SurfaceFigures {
     const std::vector<Window>& windows = statistics_.windows();
     const Index count = std::ssize(windows), shown = std::min(count, kMostTimes);
     if (shown < 2) return;
-    const bool by_speed = statistics_.find("moments/speed") != nullptr;
-    Curves wanted{
-        {by_speed ? "Mean speed" : "Mean velocity", by_speed ? "moments/speed" : "u_mean"}};
+    Curves wanted{{"Mean velocity", "u_mean"}};
+    for (const std::string name : {"fluid/u_mean", "moments/speed", "fluid/speed"})
+      if (statistics_.find(name) != nullptr)
+        wanted = {{name.ends_with("speed") ? "Mean speed" : "Mean velocity", name}};
     for (const ScalarSettings& scalar : settings_.scalars)
       wanted.emplace_back("Profile of " + scalar.name, group_of(scalar) + "mean");
     std::map<std::string, std::vector<Json>> series;
@@ -91,7 +92,8 @@ class SurfaceFigures {
  private:
   // As far up as the lower wall rules: to the lid, or to a closed channel's middle.
   std::vector<Json> lower_curves(const Curves& wanted, double largest) const {
-    const auto count = std::ranges::upper_bound(heights_, 1.0) - heights_.begin();
+    const auto count =
+        std::ranges::upper_bound(heights_, -level_of_ground(settings_)) - heights_.begin();
     const auto lower = [&](const Values& all) { return Values(all.begin(), all.begin() + count); };
     std::vector<Json> series;
     for (const auto& [legend, name] : wanted) {
@@ -115,7 +117,7 @@ class SurfaceFigures {
   const Statistics& statistics_;
   const Case& settings_;
   Json& figures_;
-  Values heights_;  // above the lower wall
+  Values heights_;  // above the lower wall, or the ground's mean height
 };
 
 }  // namespace

@@ -25,6 +25,9 @@ struct WallProfiles {
   const std::vector<double>& heights_of(const std::string& column) const {
     return own_y_plus.contains(column) ? own_y_plus.at(column) : y_plus;
   }
+  // Of a job's, whose heights rise: drops those under the ground's mean height, and those that are
+  // more than `re_tau` above it.
+  void keep_lower_part(double re_tau);
 };
 
 // Folded over both halves, where the case allows.

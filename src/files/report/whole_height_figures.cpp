@@ -54,8 +54,14 @@ void add_whole_height_figures(const Statistics& statistics, const Case& settings
     add("Shear stress balance", "stress / uτ²", series);
   }
   if (!statistics.has_wall_units() || !statistics.symmetry().folds || has_skewed_stress(settings)) {
-    add_plain("Mean velocities", "velocity", {{"u", "u_mean"}, {"w", "moments/w_mean"}});
-    add_plain("Variances", "variance", {{"uu", "uu"}, {"vv", "vv"}, {"ww", "ww"}});
+    const bool has_ground = statistics.find("fluid/share") != nullptr;
+    const auto of_fluid = [&](const std::string& name) {
+      return has_ground ? "fluid/" + name : name;
+    };
+    add_plain("Mean velocities", "velocity",
+              {{"u", of_fluid("u_mean")}, {"w", has_ground ? "fluid/w_mean" : "moments/w_mean"}});
+    add_plain("Variances", "variance",
+              {{"uu", of_fluid("uu")}, {"vv", of_fluid("vv")}, {"ww", of_fluid("ww")}});
   }
   for (const ScalarSettings& scalar : settings.scalars) {
     const std::string group = group_of(scalar);

@@ -1,0 +1,228 @@
+#include "case/terms/wall_drags.hpp"
+
+#include "case/relief.hpp"
+#include "case/scales.hpp"
+#include "case/terms/forces.hpp"
+
+namespace millrace::inline cases::terms {
+namespace {
+
+// Under this part of a layer's greatest drag is only its fringe, which does not count in its size.
+constexpr double kFringe = 0.05;
+// A layer touches what is within a cell of it, or within this part of its thickness.
+constexpr double kNegligibleGap = 0.05;
+
+// A column that repeats over uneven ground stands for many, and gets `otherwise`.
+double ground_under(const CellMap& map, const Case& settings, Index k, Index i, double otherwise) {
+  const Relief& relief = relief_of(settings);
+  const Grid& grid = settings.grid;
+  if (!relief.exists()) return 0;
+  const Box ground = relief.period(grid);
+  if (map.period().x.size() % ground.x.size() != 0 || map.period().z.size() % ground.z.size() != 0)
+    return otherwise;
+  return relief.height_at(grid, (static_cast<double>(i) + 0.5) * grid.dx(),
+                          (static_cast<double>(k) + 0.5) * grid.dz());
+}
+
+// The planes in which a map may have any drag.
+Range planes_of(const CellMap& map, const Grid& grid) {
+  return map.period().y.size() == 1 ? Range{0, grid.ny()} : map.window().y;
+}
+
+// The drag above one place.
+class Column {
+ public:
+  Column(const CellMap& map, const Case& settings, Index k, Index i)
+      : map_(map), settings_(settings), k_(k), i_(i), planes_(planes_of(map, settings.grid)) {
+    for (Index j = planes_.begin; j < planes_.end; ++j) drags_.push_back(map.at(j, k, i));
+  }
+
+  // They part wherever the drag has fallen to the fringe of both what is below and what is above.
+  std::vector<Range> layers() const {
+    std::vector<double> above(drags_.size() + 1);
+    for (std::size_t n = drags_.size(); n-- > 0;) above[n] = std::max(above[n + 1], drags_[n]);
+    std::vector<Range> found{planes_};
+    double below = 0;
+    for (Index j = planes_.begin; j + 1 < planes_.end; ++j) {
+      const double least = std::min(below, above[j + 1 - planes_.begin]);
+      if (least > 0 && at(j) <= kFringe * least && at(j) < at(j + 1)) {
+        found.back().end = j + 1;
+        found.push_back({j + 1, planes_.end});
+        below = 0;
+      } else {
+        below = std::max(below, at(j));
+      }
+    }
+    return found;
+  }
+
+  Holder holder_of(Range layer) const {
+    const Grid& grid = settings_.grid;
+    Index peak = layer.begin;
+    for (Index j = layer.begin; j < layer.end; ++j) peak = at(j) > at(peak) ? j : peak;
+    if (at(peak) == 0) return kNoWall;
+    while (at(layer.begin) < kFringe * at(peak)) ++layer.begin;
+    while (at(layer.end - 1) < kFringe * at(peak)) --layer.end;
+
+    const double floor =
+        grid.y_faces.front() + ground_under(map_, settings_, k_, i_, relief_of(settings_).crest);
+    const double bottom = grid.y_faces[layer.begin], top = grid.y_faces[layer.end];
+    const double roof = grid.y_faces.back(), gap = kNegligibleGap * (top - bottom);
+    const bool stands = grid.y_faces[std::max<Index>(layer.begin - 1, 0)] <= floor + gap;
+    const bool hangs = grid.y_faces[std::min(layer.end + 1, grid.ny())] >= roof - gap;
+    const bool is_open = settings_.walls.open;
+    if (stands && !hangs) return kLowerWall;
+    if (hangs && !stands) return is_open ? kNoWall : kUpperWall;
+    const double middle = (bottom + top) / 2;
+    if ((middle < floor / 2 || (stands && is_open)) && is_as_wide_as(top - floor, peak))
+      return kLowerWall;
+    return !is_open && middle > roof / 2 && is_as_wide_as(roof - bottom, peak) ? kUpperWall
+                                                                               : kNoWall;
+  }
+
+ private:
+  double at(Index j) const { return drags_[j - planes_.begin]; }
+
+  // Along both x and z, in plane j.
+  bool is_as_wide_as(double width, Index j) const {
+    const auto spans = [&](Index dk, Index di, double cell, Index period) {
+      const Index wanted = std::min(static_cast<Index>(std::ceil(width / cell)), period);
+      Index cells = 1;
+      for (const Index way : {-1, 1})
+        for (Index n = way;
+             cells < wanted && map_.at(j, k_ + n * dk, i_ + n * di) >= kFringe * at(j); n += way)
+          ++cells;
+      return cells >= wanted;
+    };
+    return spans(0, 1, settings_.grid.dx(), map_.period().x.size()) &&
+           spans(1, 0, settings_.grid.dz(), map_.period().z.size());
+  }
+
+  const CellMap& map_;
+  const Case& settings_;
+  Index k_, i_;
+  Range planes_;
+  std::vector<double> drags_;
+};
+
+Index place_in(const Box& window, Index j, Index k, Index i) {
+  const Index plane = window.y.size() == 1 ? 0 : j - window.y.begin;
+  return (plane * window.z.size() + k - window.z.begin) * window.x.size() + i - window.x.begin;
+}
+
+// For each wall. What lies under the ground drags nothing.
+std::array<Cover, 2> covers_of(const CellMap& map, const Case& settings) {
+  const Grid& grid = settings.grid;
+  const Box& window = map.window();
+  const Range planes = planes_of(map, grid);
+  const std::vector<Holder> holders = holders_of(map, settings);
+  const auto columns = static_cast<double>(map.period().x.size() * map.period().z.size());
+  std::array<Cover, 2> covers{Cover{.side = kLowerWall}, Cover{.side = kUpperWall}};
+  double all = 0;
+  for (Index k = window.z.begin; k < window.z.end; ++k)
+    for (Index i = window.x.begin; i < window.x.end; ++i) {
+      const double floor =
+          grid.y_faces.front() + ground_under(map, settings, k, i, relief_of(settings).mean_height);
+      for (Index j = planes.begin; j < planes.end; ++j) {
+        const double drag = map.at(j, k, i), bottom = std::max(grid.y_faces[j], floor);
+        const Holder holder = holders[place_in(window, j, k, i)];
+        all += drag;
+        if (holder == kNoWall) continue;
+        const double depth = std::max(grid.y_faces[j + 1] - bottom, 0.0), y = bottom + depth / 2;
+        Cover& cover = covers.at(holder);
+        cover.share += drag;
+        cover.amount += drag * depth / columns;
+        cover.height += drag * depth / columns * 2 *
+                        (holder == kLowerWall ? y - floor : grid.y_faces.back() - y);
+      }
+    }
+  for (Cover& cover : covers)
+    if (cover.amount > 0) {
+      cover.share /= all;
+      cover.height /= cover.amount;
+    }
+  return covers;
+}
+
+// The least and the greatest of its means over the planes.
+std::array<double, 2> plane_means_of(const CellMap& map) {
+  constexpr double kRounding = 1e-6;
+  const Box& window = map.window();
+  const Index cells = window.z.size() * window.x.size();
+  std::vector<double> means(map.period().y.size());
+  for (Index n = 0; const double value : map.values())
+    means[window.y.begin + n++ / cells] +=
+        value / static_cast<double>(map.period().z.size() * map.period().x.size());
+  for (double& mean : means)
+    if (std::abs(mean) < kRounding * map.strongest()) mean = 0;
+  return {std::ranges::min(means), std::ranges::max(means)};
+}
+
+const CellMap* map_of(const MappedForce& force, Forces::Kind kind) {
+  const auto found = force.maps.find(std::string(kMapsOfForces.at(kind)));
+  return found != force.maps.end() ? &found->second : nullptr;
+}
+
+}  // namespace
+
+MILLRACE_JSON(Cover, force, is_linear, side, share, amount, height)
+
+std::vector<Holder> holders_of(const CellMap& drag, const Case& settings) {
+  const Box& window = drag.window();
+  std::vector<Holder> holders(window.size(), kNoWall);
+  for (Index k = window.z.begin; k < window.z.end; ++k)
+    for (Index i = window.x.begin; i < window.x.end; ++i) {
+      const Column column(drag, settings, k, i);
+      for (const Range layer : column.layers()) {
+        const Holder holder = column.holder_of(layer);
+        for (Index j = layer.begin; j < layer.end; ++j) holders[place_in(window, j, k, i)] = holder;
+      }
+    }
+  return holders;
+}
+
+void survey_walls(Case& settings) {
+  WallSurvey survey{.level = relief_of(settings).mean_height};
+  bool forwards = false, backwards = false;
+  for (Index number = 0; const MappedForce& force : Forces::of(settings)) {
+    for (const Forces::Kind kind : {Forces::kLinearDrag, Forces::kQuadraticDrag})
+      if (const CellMap* const map = map_of(force, kind))
+        for (Cover cover : covers_of(*map, settings)) {
+          cover.force = number;
+          cover.is_linear = kind == Forces::kLinearDrag;
+          if (cover.amount > 0) survey.covers.push_back(cover);
+        }
+    if (const CellMap* const map = map_of(force, Forces::kAlongZ))
+      survey.is_pushed_aside |= plane_means_of(*map) != std::array{0.0, 0.0};
+    if (const CellMap* const map = map_of(force, Forces::kAlongX)) {
+      const auto [least, greatest] = plane_means_of(*map);
+      const bool shears = least != greatest;
+      forwards |=
+          shears && std::max(force.factor.greatest(least), force.factor.greatest(greatest)) > 0;
+      backwards |=
+          shears && std::max(force.factor.greatest(-least), force.factor.greatest(-greatest)) > 0;
+    }
+    ++number;
+  }
+  survey.is_pushed_aside |= forwards && backwards && !settings.walls.open;
+  settings.own.edit<WallSurvey>() = std::move(survey);
+}
+
+KeyTable wall_survey_table() {
+  using Settings = WallSurvey;
+  return {.derived = {since(kVersionOfDeclaredInputs, OWN_SETTING(wall_survey, covers)),
+                      since(kVersionOfDeclaredInputs, OWN_SETTING(wall_survey, is_pushed_aside)),
+                      since(kVersionOfDeclaredInputs, OWN_SETTING(wall_survey, level))},
+          .complete = [](const Section& /*section*/, Case& c) { survey_walls(c); }};
+}
+
+bool maps_shear_planes(const Case& settings) {
+  for (const MappedForce& force : Forces::of(settings))
+    for (const Forces::Kind kind : {Forces::kAlongX, Forces::kAlongZ})
+      if (const CellMap* const map = map_of(force, kind);
+          map != nullptr && (force.factor.greatest() != 0 || force.factor.least() != 0))
+        if (const auto [least, greatest] = plane_means_of(*map); least != greatest) return true;
+  return false;
+}
+
+}  // namespace millrace::inline cases::terms
