@@ -15,7 +15,7 @@ namespace {
 constexpr Index kStatisticsFormat = 4;  // it does not change when a statistic is added
 constexpr Index kRecordsFormat = 3;
 constexpr Index kRules =
-    1;  // it rises in each release that gives the same sums other errors or verdicts
+    2;  // it rises in each release that gives the same sums other errors or verdicts
 
 Bytes with_format(Json record, Index format) {
   record["format"] = format;

@@ -78,9 +78,11 @@ def test_a_span_holds_no_sample_from_outside_it(tmp_path):
         return millrace("export", run.out, "--out", tmp_path / "late", "--no-fields",
                         "--from-time", first, "--to-time", last, status=status).stderr
 
-    export(12, 33)
+    said = export(12, 33)
     late = read_summary(tmp_path / "late")["statistics"]
     assert 14.9 < late["first_time"] < 15.2 and 29.8 < late["last_time"] < 30.1
+    assert f"from time {late['first_time']:g} to {late['last_time']:g}" in said
+    assert "windows of 5 time units" in export(11, 14, status=2)
 
 
 def test_a_gust_is_not_taken_for_a_slight_pulsation(tmp_path):

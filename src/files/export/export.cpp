@@ -37,8 +37,17 @@ void check(const ExportOptions& options, const Case& settings) {
 void require_samples(const Statistics& statistics, const Windows& stored) {
   const Window all = stored.total();
   if (statistics.total().samples == 0 && all.samples > 0)
-    fail<BadInput>("no statistics were taken in that time; they run from {:g} to {:g}",
-                   all.first_time, all.last_time);
+    fail<BadInput>(
+        "that span holds no whole window of the statistics; they run from {:g} to {:g}, in windows "
+        "of {:g} time units from time {:g}",
+        all.first_time, all.last_time, stored.length, stored.start_time);
+}
+
+void tell_of_span(const Window& span, const ExportOptions& options) {
+  if (span.samples > 0 && (options.statistics_from || options.statistics_to))
+    fmt::print(stderr,
+               "The statistics cover the whole windows in that span, from time {:g} to {:g}\n",
+               span.first_time, span.last_time);
 }
 
 bool has_every_value(const ExportOptions& options) {
@@ -200,6 +209,7 @@ void export_results(JobResults& job, const FolderLock& lock, const ExportOptions
     write_statistics(job, statistics, passes);
     write_turbines(job, id->step, statistics.convergence(), passes, parts);
     if (!passes.is_trial()) {
+      tell_of_span(statistics.total(), options);
       write_fields();
       write_series(folder);
       if (options.fields) export_records(job, lock);
