@@ -3,7 +3,6 @@
 #include <numbers>
 
 #include "base/bytes.hpp"
-#include "case/drives.hpp"
 #include "case/scales.hpp"
 
 namespace millrace::inline analysis {
@@ -87,10 +86,8 @@ Index random_place(Index run, Index length) {
 }
 
 Index costly_place(const Case& settings, Index run) {
-  const bool may_have_period =
-      is_buoyant(settings) || rotation_rate(settings) != 0 || Drives::acts(settings) ||
-      may_repeat_by_table(settings, 0, INFINITY) ||
-      std::ranges::any_of(settings.scalars, &ScalarSettings::has_unsteady_walls);
+  const bool may_have_period = is_buoyant(settings) || rotation_rate(settings) != 0 ||
+                               may_repeat_by_table(settings, 0, INFINITY);
   return run == 0 || !may_have_period ? 0 : random_place(run, costly_period(settings));
 }
 

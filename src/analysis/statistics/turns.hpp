@@ -40,8 +40,8 @@ double lean_of_part_period(double frequency, double spacing);
 // A place in that run, in no order that any period could follow.
 Index random_place(Index run, Index length);
 
-// Of the costly sample in that run of samples, if it is not steered. It is scattered if waves,
-// the drives or a timetable may give the flow a period, and else the first.
+// Of the costly sample in that run of samples, if it is not steered. It is scattered if waves
+// or a timetable may give the flow a period, and else the first.
 Index costly_place(const Case& settings, Index run);
 
 // The samples in one costly turn.
