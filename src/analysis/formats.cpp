@@ -44,7 +44,7 @@ void name_the_weights(Json& windows) {
 
 void to_json(Json& json, const Convergence& value) {
   const auto if_sampled = [&](double number) {
-    return value.total.samples > 0 ? Json(number) : Json();
+    return value.total.samples > 0 && !std::isnan(number) ? Json(number) : Json();
   };
   json = {{"samples", value.total.samples},
           {"first_time", value.total.first_time},

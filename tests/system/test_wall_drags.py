@@ -203,6 +203,8 @@ def test_an_earlier_releases_forest_gets_its_drag_back_or_has_no_wall_units(tmp_
         for job, name in ("1", "forest"), ("2", "pushed"):
             extend(cluster, job, 16)
             cluster.command("export", job, "--out", tmp_path / name)
+        assert cluster.status("2")["statistics"]["re_tau"] is None
+        assert "withheld" in cluster.command("status", "2").stdout
     finally:
         cluster.down()
     out = tmp_path / "forest"

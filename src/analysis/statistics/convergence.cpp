@@ -109,6 +109,10 @@ class Judge {
     decide();
     if (found_.has_free_rolls)
       found_.friction_error = found_.bulk_error = found_.re_tau_error = std::nullopt;
+    if (own_.lacks_wall_stress()) {
+      found_.friction_velocity = found_.re_tau = std::nan("");
+      found_.re_tau_error.reset();
+    }
     return found_;
   }
 

@@ -39,6 +39,8 @@ class OwnHeights {
                     std::span<MeanMomentum> means) const;
   // How much the profile of vv differs between two runs of windows, summed over the height.
   double change_of_vv(const Windows& windows, Range earlier, Range later) const;
+  // Whether the stresses in the totals are only a part of the walls'.
+  bool lacks_wall_stress() const { return old_drags_.are_mixed(); }
 
  private:
   void add_height(Index j, Index window, const Window& samples, WindowTotals& totals) const;

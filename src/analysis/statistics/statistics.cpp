@@ -88,10 +88,6 @@ Statistics::Statistics(const Case& settings, Windows windows, ArraySource& array
   convergence_ = judge(
       settings, stored_, sums_of, [](std::span<double>) {}, span);
   regime_ = regime_of(settings, convergence_);
-  if (regime_.old_drags.are_mixed()) {
-    convergence_.friction_velocity = convergence_.re_tau = kUnknown;
-    convergence_.re_tau_error.reset();
-  }
   symmetry_ = symmetry_of(settings, total().first_time, total().last_time);
   if (stored_.are_locked_to_walls(settings, convergence_.windows, costly_period(settings)))
     forget_evenly_spaced_costly_samples();

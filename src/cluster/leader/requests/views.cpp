@@ -4,6 +4,7 @@
 #include "base/json.hpp"
 #include "case/drives.hpp"
 #include "case/scales.hpp"
+#include "case/terms/wall_drags.hpp"
 #include "case/units.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/kept_copies.hpp"
@@ -118,9 +119,11 @@ bool is_relaminarising(const Case& settings, const Row& row) {
   // stress.
   if (is_buoyant(settings) || Drives::acts(settings) || rotation_rate(settings) != 0)
     return row.turbulent_energy < kDeadEnergy * speed * speed;
-  // A canopy takes most of the stress itself.
+  // A canopy takes most of the stress itself, however it is given.
+  const bool has_canopy =
+      settings.canopy.drag != 0 || !terms::wall_survey_of(settings).covers.empty();
   const double laminar_stress =
-      settings.canopy.drag != 0 ? 0 : settings.flow.viscosity * std::max(3 * bulk, shearing);
+      has_canopy ? 0 : settings.flow.viscosity * std::max(3 * bulk, shearing);
   return std::abs(row.wall_stress) < kNearLaminar * laminar_stress ||
          row.turbulent_energy < kQuietEnergy * speed * speed;
 }
