@@ -40,6 +40,9 @@ Stages stages_of(double long_share) {
   third.share = third.rate = 1 - first.rate;
   third.node = node_after(second);
   second.carry = (third.node - second.node - second.rate) / second.node;
+  // A mix of two sets of second order is not one itself, and a wall's table would lose by that.
+  third.viscous.older = (first.viscous.next * second.node + third.viscous.next * (1 - third.node)) /
+                        (third.node - second.node);
   return stages;
 }
 

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "case/case_file.hpp"
+#include "stepping/history.hpp"
 
 namespace millrace {
 
@@ -88,6 +89,13 @@ Outcome simulate(const Case& settings, const Plan& plan) {
     while (const std::optional<Row> row = simulation.take_row()) outcome.rows.push_back(*row);
   });
   return outcome;
+}
+
+void impose_long_share(Outcome& outcome, double size, double share) {
+  SavedHistory saved = decode_history(outcome.scalars);
+  saved.history.accurate = {size / (1 + share / 10), size, size};
+  ASSERT_NEAR(saved.history.long_share(size), share, 1e-14);
+  outcome.scalars = encode(saved);
 }
 
 Outcome simulate_until(const Case& settings, Method scheme, double time, Arrays* start) {

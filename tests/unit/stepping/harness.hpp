@@ -73,6 +73,9 @@ struct Plan {
 // As releases saved it before fields were split, so that changes to its whole values count.
 void unsplit(Outcome& saved);
 
+// For the next step, which has this size.
+void impose_long_share(Outcome& outcome, double size, double share);
+
 Outcome simulate(const Case& settings, const Plan& plan);
 Outcome simulate_until(const Case& settings, Method scheme, double time, Arrays* start = nullptr);
 

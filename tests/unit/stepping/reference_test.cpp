@@ -59,14 +59,6 @@ Arrays after_reference_steps(const Case& settings, Outcome& start, const std::ve
   return arrays;
 }
 
-// For the next step, which has this size.
-void impose_long_share(Outcome& outcome, double size, double share) {
-  SavedHistory saved = decode_history(outcome.scalars);
-  saved.history.accurate = {size / (1 + share / 10), size, size};
-  ASSERT_NEAR(saved.history.long_share(size), share, 1e-14);
-  outcome.scalars = encode(saved);
-}
-
 void change_drives(Case& settings) {
   Drives& drives = settings.own.edit<Drives>();
   const auto from = [](double first, double until, double rise = 0.1) {

@@ -107,6 +107,27 @@ TEST_P(EachMethod, RandomTablesOfAWallsValueAndVelocityDeliverTheirIntegrals) {
     }
 }
 
+TEST(Timetables, AWallsTableDeliversItsIntegralInLongSteps) {
+  constexpr double kViscosity = 1e-3, kStep = 0.05;
+  Case settings = case_of(
+      "size = [8, 2, 8]\ncells = [4, 400, 4]\nstretch = 0",
+      fmt::format("[initial]\nkind = 'rest'\n[flow]\npressure_gradient = 1e-3\nviscosity = {}",
+                  kViscosity));
+  const Polyline ramp =
+      Polyline::through({{0.07, 0}, {0.22, 0.6}, {0.23, 0.2}, {0.5, 1}, {0.53, 0}});
+  settings.scalars = {{"a", 1, {ramp, std::nullopt}, {}, 0, 0, 0}};
+  settings.own.edit<Drives>().walls[0] = {0, ramp};
+  for (const double share : {0.3, 0.5, 1.0}) {
+    Plan plan{.scheme = Scheme::rk3_one_solve, .sizes = {kStep}};
+    Outcome now = simulate(settings, plan);
+    for (plan.saved = &now; now.rows.back().time < 0.7; now = simulate(settings, plan))
+      impose_long_share(now, kStep, now.rows.back().time < 0.4 ? share : 0);
+    const auto moment = [](double y) { return (y + 1) / kViscosity; };
+    EXPECT_NEAR(total_of(now, settings.grid, "scalar_a", moment), integral_of(ramp), 1e-11);
+    EXPECT_NEAR(total_of(now, settings.grid, "w", moment), integral_of(ramp), 1e-11);
+  }
+}
+
 TEST_P(EachMethod, ARowDoesNotDependOnTheCornersInTheNextStep) {
   std::mt19937 random(4);
   Case settings = channel({6, 3, 12, 12, tanh_faces(16, 2)}, 1e-3);
