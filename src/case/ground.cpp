@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <mutex>
+#include <utility>
 
 #include "case/bisection.hpp"
 
@@ -76,6 +77,17 @@ class Column {
     return share;
   }
 
+  // On the side of a block, its points count as solid up to the top. This is the fluid that they
+  // hide in cell j, above the lower block on the other side.
+  double fluid_beside_block(Index j) const {
+    if (on_faces_ || !relief_of(settings_).has_blocks) return 0;
+    const InPlane across = component_ == kU ? InPlane{grid_.dx(), 0} : InPlane{0, grid_.dz()};
+    const double foot = std::min(surface_towards(across, -0.5), surface_towards(across, 0.5));
+    const double height =
+        std::min(surface_, grid_.y_faces[j + 1]) - std::max(foot, grid_.y_faces[j]);
+    return std::max(height, 0.0) / (2 * grid_.dy(j));
+  }
+
  private:
   struct Side {
     InPlane step;  // to the neighbouring column
@@ -130,12 +142,33 @@ double part_below_crests(const Case& settings, Index j) {
   return std::clamp((crests - grid.y_faces[j]) / grid.dy(j), 0.0, 1.0);
 }
 
+// Counts the fluid that solid points hide with the other points of their plane, evenly. A plane
+// that has none passes it upwards. `hidden` and `volume` are sums over each plane's points.
+void count_hidden_fluid(const Grid& grid, std::span<const double> hidden,
+                        std::span<const float> rates, std::span<float> shares,
+                        std::span<double> volume) {
+  const Index columns = std::ssize(rates) / std::ssize(hidden);
+  double depth = 0;
+  for (Index j = 0; j < std::ssize(hidden); ++j) {
+    depth += hidden[j] * grid.dy(j);
+    const Index open = columns - std::ranges::count(rates.subspan(j * columns, columns),
+                                                    static_cast<float>(kRateInSolid));
+    if (depth == 0 || open == 0) continue;
+    const double fluid = std::exchange(depth, 0) / grid.dy(j);
+    volume[j] -= fluid;
+    for (Index place = j * columns; place < (j + 1) * columns; ++place)
+      if (rates[place] != kRateInSolid)
+        shares[place] -= static_cast<float>(fluid / static_cast<double>(open));
+  }
+}
+
 Ground::Component component_of(const Case& settings, int component, Index planes) {
   const Grid& grid = settings.grid;
   const Box period = relief_of(settings).period(grid),
             columns = columns_of(relief_of(settings), grid);
   std::vector<float> rates(planes * columns.size()), shares(rates.size());
   std::vector<double> points(grid.ny()), volume(grid.ny());  // that are solid
+  std::vector<double> hidden(planes);
   Index place = 0;
   for (Index k = columns.z.begin; k < columns.z.end; ++k)
     for (Index i = columns.x.begin; i < columns.x.end; ++i, ++place) {
@@ -150,9 +183,11 @@ Ground::Component component_of(const Case& settings, int component, Index planes
         rates[j * columns.size() + place] = static_cast<float>(rate);
         volume[j] += shares[j * columns.size() + place] = static_cast<float>(share);
         if (is_solid) ++points[j];
+        hidden[j] += column.fluid_beside_block(j);
         is_lowest = is_solid;
       }
     }
+  count_hidden_fluid(grid, hidden, rates, shares, volume);
   const Box whole{{0, grid.ny()}, period.z, period.x}, held{{0, planes}, columns.z, columns.x};
   Ground::Component found{MapLines(whole, held, rates), MapLines(whole, held, shares)};
   for (Index j = 0; j < grid.ny(); ++j) {

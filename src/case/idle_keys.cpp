@@ -6,9 +6,9 @@
 #include "base/error.hpp"
 #include "case/expected_dt.hpp"
 #include "case/ground_steps.hpp"
+#include "case/map_doubts.hpp"
 #include "case/scales.hpp"
 #include "case/terms/turbines.hpp"
-#include "case/thin_fences.hpp"
 #include "case/timetables.hpp"
 
 namespace millrace::inline cases {
@@ -72,7 +72,7 @@ std::vector<std::string> late_table_warnings(const Case& settings) {
 }
 
 void require_no_idle_keys(const Case& settings) {
-  require_no_thin_fence(settings);
+  require_no_doubt_of_maps(settings);
   if (const auto refusal = jolt_lost_in_rounding(settings)) fail<BadInput>("{}", *refusal);
   require_tables_in_job_time(settings);
   if (settings.own.of<terms::Turbines::Settings>().overrun_box)

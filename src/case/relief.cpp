@@ -27,15 +27,26 @@ double between_centres(const CellMap& map, double cells_in_x, double cells_in_z)
   return std::lerp(in_row(0), in_row(1), cells_in_z - 0.5 - z);
 }
 
+// That of the highest block which has the place in it, or on a side.
+double on_blocks(const CellMap& map, double cells_in_x, double cells_in_z) {
+  const auto cell = [](double place) { return static_cast<Index>(std::floor(place)); };
+  float highest = 0;
+  for (const double z : {cells_in_z - kRounding, cells_in_z + kRounding})
+    for (const double x : {cells_in_x - kRounding, cells_in_x + kRounding})
+      highest = std::max(highest, map.at(0, cell(z), cell(x)));
+  return highest;
+}
+
 }  // namespace
 
 using Shape = Relief::Shape;
 MILLRACE_JSON_ENUM(Shape, {Relief::Shape::sinusoid, "sinusoid"}, {Relief::Shape::cubes, "cubes"},
                    {Relief::Shape::riblets, "riblets"})
+// has_blocks is a setting of its own, which needs a later version.
 MILLRACE_JSON(Relief, map, shape, spacing, crest, mean_height, mean_deviation, mean_slope)
 
 double Relief::height_at(const Grid& grid, double x, double z) const {
-  if (map) return between_centres(*map, x / grid.dx(), z / grid.dz());
+  if (map) return (has_blocks ? on_blocks : between_centres)(*map, x / grid.dx(), z / grid.dz());
   const auto share = [&](double place, double length) -> double {
     if (length == 0) return 1;
     if (shape == Shape::sinusoid) return portable::cos(2 * std::numbers::pi * place / length);

@@ -12,7 +12,7 @@ struct Relief {
 
   bool exists() const { return crest > 0; }
   double height_at(const Grid& grid, double x, double z) const;
-  // Only they have upright sides, so that a height at one place may not stand for a whole cell.
+  // Only their upright sides may cut a cell, for which a height at one place then cannot stand.
   bool has_cubes() const { return !map && shape == Shape::cubes; }
   // The part of a cell's area around that place which they cover.
   double cover_of_cubes(const Grid& grid, double x, double z) const;
@@ -23,6 +23,7 @@ struct Relief {
   bool operator==(const Relief&) const = default;
 
   std::optional<CellMap> map;  // if there is none, the shape is built in
+  bool has_blocks = false;     // each of its heights holds over a whole cell, sides included
   Shape shape = Shape::sinusoid;
   InPlane spacing{};  // of a built-in shape, in x and z; 0 along an axis in which it is uniform
   double crest = 0;   // the greatest height

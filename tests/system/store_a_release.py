@@ -86,9 +86,11 @@ def store_study(folder):
 def write_site_cases(folder):
     random = np.random.default_rng(1)
     with h5py.File(folder / "forces.h5", "w") as file:
-        file.update(quadratic_drag=random.random((4, 4)), source=random.random((4, 4)))
+        # They fill the grid, since only some releases take the key tile.
+        file.update(quadratic_drag=np.tile(random.random((4, 4)), (4, 4)),
+                    source=np.tile(random.random((4, 4)), (4, 4)))
     with h5py.File(folder / "ground.h5", "w") as file:
-        file.update(height=np.kron([[0.1, 0.3], [0.2, 0.0]], np.ones((4, 4))))
+        file.update(height=np.tile(np.kron([[0.1, 0.3], [0.2, 0.0]], np.ones((4, 4))), (2, 2)))
     common = {
         "grid": {"size": [2.0, 2.0, 2.0], "cells": [16, 16, 16], "stretch": 0.0},
         "time": {"steps": 80, "dt": 0.01}, "resources": {"layout": [2, 1]},

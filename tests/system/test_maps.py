@@ -13,6 +13,7 @@ from test_packs import extend, results, unpack
 GRID = {"size": [6.0, 2.0, 3.0], "cells": [32, 20, 24], "stretch": 0.5}
 FACES = np.tanh(0.5 * np.linspace(-1, 1, 21)) / np.tanh(0.5)
 X, Y, Z = (np.arange(32) + 0.5) * 6 / 32, (FACES[1:] + FACES[:-1]) / 2, (np.arange(24) + 0.5) / 8
+ROUGH_TILE = {"tile": True, "heights": "smooth"}
 
 
 def write(path, **datasets):
@@ -26,7 +27,8 @@ def test_maps_outlive_their_files_through_a_crash_a_new_leader_and_a_pack(
     random = np.random.default_rng(1)
     path = write(tmp_path / "maps.h5", height=0.3 * random.random((12, 8)),
                  force_z=0.1 * random.random((20, 24, 32)), linear_drag=np.linspace(0.2, 0, 20))
-    file = case(grid=GRID, surface={"path": path}, forces=[{"path": path}], time={"steps": 10**6},
+    file = case(grid=GRID, surface={"path": path, "tile": True, "heights": "blocks"},
+                forces=[{"path": path}], time={"steps": 10**6},
                 solver={"precision": "mixed"}, resources={"layout": [2, 2]},
                 checkpoint={"every_steps": 50})
     cluster = start_cluster(workers=5, coordinators=3)
@@ -51,7 +53,8 @@ def test_maps_outlive_their_files_through_a_crash_a_new_leader_and_a_pack(
 def test_maps_give_the_same_bits_with_narrower_vectors(case, tmp_path):
     values = 0.3 * np.random.default_rng(1).random((12, 8))
     path = write(tmp_path / "maps.h5", height=values, quadratic_drag=values)
-    file = case(grid=GRID, surface={"path": path}, forces=[{"path": path}], time={"steps": 10},
+    file = case(grid=GRID, surface={"path": path, **ROUGH_TILE},
+                forces=[{"path": path, "tile": True}], time={"steps": 10},
                 solver={"precision": "mixed"})
     for bits in "512", "128":
         millrace("run", file, "--out", tmp_path / bits,
@@ -60,8 +63,8 @@ def test_maps_give_the_same_bits_with_narrower_vectors(case, tmp_path):
 
 
 def test_a_run_does_not_go_on_over_other_ground(case, tmp_path, package):
-    file = case(grid=GRID, surface={"path": write(tmp_path / "a.h5", height=[[0.1, 0.2]])},
-                time={"steps": 20})
+    file = case(grid=GRID, time={"steps": 20},
+                surface={"path": write(tmp_path / "a.h5", height=[[0.1, 0.2]]), **ROUGH_TILE})
     millrace("run", file, "--out", tmp_path / "out")
     assert package.Results(tmp_path / "out").statistics("fluid").share.values[[0, 3]].tolist() == [
         0, 1]
@@ -101,7 +104,8 @@ def test_a_maps_axes_go_by_their_names(case, tmp_path, name, plain, stored, axes
     coordinates = dict(zip(axes, map(np.arange, stored.shape)))
     for out, path in (("a", write(tmp_path / "a.h5", **{name: plain})),
                       ("b", write_labelled(tmp_path / "b.h5", name, stored, **coordinates))):
-        tables = {"surface": {"path": path}} if name == "height" else {"forces": [{"path": path}]}
+        tables = ({"surface": {"path": path, **ROUGH_TILE}} if name == "height"
+                  else {"forces": [{"path": path, "tile": True}]})
         file = case(grid={**GRID, "cells": [16, 20, 40]}, time={"steps": 2}, **tables)
         millrace("run", file, "--out", tmp_path / out)
     assert read_rows(tmp_path / "a") == read_rows(tmp_path / "b")
@@ -138,7 +142,7 @@ def test_a_height_lies_only_along_z_and_x(case, tmp_path, axis, attached, cause)
 
 def test_a_height_may_keep_the_y_of_the_plane_that_it_was_drawn_on(case, tmp_path):
     path = write(tmp_path / "a.h5", height=HEIGHTS, z=Z[:8], x=X[:8], y=Y[0])
-    millrace("plan", case(grid=GRID, surface={"path": path}))
+    millrace("plan", case(grid=GRID, surface={"path": path, **ROUGH_TILE}))
 
 
 @pytest.mark.parametrize("coordinates, cause", [
@@ -153,22 +157,43 @@ def test_a_force_is_not_laid_at_other_heights(case, tmp_path, coordinates, cause
     assert cause in millrace("plan", case(grid=GRID, forces=[{"path": path}]), status=2).stderr
 
 
-def test_a_map_on_the_cells_centres_is_taken_and_a_tile_is_told_of(case, tmp_path):
-    def plan(x):
-        path = write(tmp_path / "a.h5", force_x=np.ones((20, 24, len(x))), x=np.float32(x),
-                     x_face=x - x[0], y=Y.round(3), z=Z, version=2, author="Ada")
-        done = millrace("plan", case(grid=GRID, forces=[{"path": path}]))
-        return done.stdout + done.stderr
-
-    assert "tile" not in plan(X).replace(str(tmp_path), "")
-    assert "force_x of forces[0] is a tile, and is laid 4 by 1 times" in plan(X[:8])
+def test_a_map_on_the_cells_centres_needs_no_key(case, tmp_path):
+    path = write(tmp_path / "a.h5", force_x=np.ones((20, 24, 32)), x=np.float32(X),
+                 x_face=X - X[0], y=Y.round(3), z=Z, version=2, author="Ada")
+    assert "does not use" not in millrace("plan", case(grid=GRID, forces=[{"path": path}])).stderr
 
 
-@pytest.mark.xfail(strict=True, reason="a tile that is meant has the very same file")
 @pytest.mark.parametrize("coordinates", [{"z": Z[:8], "x": X[:8]}, {}], ids=["corner", "coarse"])
-def test_a_corner_or_a_coarser_grids_map_is_not_taken_for_a_tile(case, tmp_path, coordinates):
-    path = write(tmp_path / "a.h5", height=HEIGHTS, **coordinates)
-    millrace("plan", case(grid=GRID, surface={"path": path}), status=2)
+@pytest.mark.parametrize("name, table", [("height", "surface"), ("force_x", "forces[0]")])
+def test_a_corner_or_a_coarser_grids_map_is_not_taken_for_a_tile(
+        case, tmp_path, coordinates, name, table):
+    path = write(tmp_path / "a.h5", **{name: HEIGHTS}, **coordinates)
+    file = case(grid=GRID, **({"surface": {"path": path, "heights": "smooth"}}
+                              if name == "height" else {"forces": [{"path": path}]}))
+    assert f"set {table}.tile = true" in millrace("plan", file, status=2).stderr
+    millrace("plan", file, "--set", f"{table}.tile=true")
+
+
+def test_a_cluster_names_every_key_that_a_map_needs_at_once(start_cluster, case, tmp_path):
+    path = write(tmp_path / "a.h5", height=np.linspace(0, 0.3, 16) + 0.5 * (np.arange(16) == 8)
+                 + np.zeros((24, 1)))
+    file = case(grid=GRID, surface={"path": path}, time={"steps": 2})
+    cluster = start_cluster(workers=1)
+    said = cluster.command("submit", file, status=2).stderr
+    keys = {"tile": "true", "taper": "0.5", "heights": "blocks"}
+    assert all(f"surface.{key}" in said for key in keys)
+    cluster.command("submit", file, *(f"--set=surface.{key}={keys[key]}" for key in keys))
+
+
+@pytest.mark.parametrize("table, unused", [("surface", "force_x, trees"), ("forces", "height")])
+def test_a_map_that_no_table_reads_is_told_of(case, tmp_path, table, unused):
+    maps = {"height": np.full((24, 32), 0.1), "force_x": Y}
+    path = write(tmp_path / "a.h5", **maps)
+    both = {"surface": {"path": path}, "forces": [{"path": "a.h5"}]}
+    assert "does not use" not in millrace("plan", case(grid=GRID, **both)).stderr
+    write(path, **maps, **({"trees": maps["height"]} if table == "surface" else {}))
+    assert f"does not use {unused} of a.h5" in millrace(
+        "plan", case(grid=GRID, **{table: both[table]})).stderr
 
 
 @pytest.mark.parametrize("name", ["forceZ", "drag", "fz", "maps/force_z"])
@@ -181,7 +206,7 @@ def test_a_misnamed_force_is_not_left_out(case, tmp_path, name):
 @pytest.mark.parametrize("is_gone", [True, False])
 def test_a_run_goes_on_though_its_maps_file_is_gone_or_refused(case, tmp_path, is_gone):
     path = write(tmp_path / "a.h5", height=HEIGHTS)
-    file = case(grid=GRID, surface={"path": path}, time={"steps": 2})
+    file = case(grid=GRID, surface={"path": path, **ROUGH_TILE}, time={"steps": 2})
     millrace("run", file, "--out", tmp_path / "out")
     write(path, height=HEIGHTS, x=X[8:16])
     if is_gone:

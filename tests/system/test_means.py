@@ -330,7 +330,8 @@ def test_the_fluids_stress_leaves_a_pulsation_out(tmp_path):
 def test_planes_inside_the_ground_have_no_ratios(tmp_path):
     height = np.full((8, 8), 0.2)
     height[2:5, 2:6] = 0.3
-    planes = Run(tmp_path, **SMALL, surface={"path": write_map(tmp_path, height=height)},
+    planes = Run(tmp_path, **SMALL,
+                 surface={"path": write_map(tmp_path, height=height), "tile": True},
                  flow={"viscosity": 7e-4, "geostrophic_wind": [1.0, 0.0],
                        "rotation": [0.0, 0.05, 0.0]}, time={"steps": 100}).planes
     is_solid = planes["fluid/share"] == 0

@@ -1,5 +1,7 @@
 #include "case/terms/forces.hpp"
 
+#include "case/map_doubts.hpp"
+
 namespace millrace::inline cases::terms {
 namespace {
 
@@ -103,14 +105,16 @@ MILLRACE_JSON(MappedForce, maps, factor, scalar)
 KeyTable Forces::keys() {
   const auto read = [](const Entry& entry, Case& c) {
     for (const Entry& table : entry.list(kMostForces)) {
-      MappedForce force = read_force(Section(table, case_schema()), c);
+      const Section section(table, case_schema());
+      MappedForce force = read_force(section, c);
+      note_doubt_of_tile(section, fmt::format("forces[{}]", of(c).size()), force.maps, c);
       c.own.edit<Settings>().all.push_back(std::move(force));
     }
   };
   return {.keys = {{.name = "forces",
                     .settings = {since(kVersionOfThingsInFlow, OWN_SETTING(forces, all))},
                     .read = read,
-                    .members = {"path", "factor", "scalar", "data"}}}};
+                    .members = {"path", "factor", "scalar", "tile", "data"}}}};
 }
 
 // A pattern that varies along both x and z may be oblique, and then turns the flow.

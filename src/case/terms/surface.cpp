@@ -1,6 +1,7 @@
 #include "case/terms/surface.hpp"
 
-#include "case/map_keys.hpp"
+#include "case/map_doubts.hpp"
+#include "case/taper.hpp"
 #include "case/terms/turbines.hpp"
 
 namespace millrace::inline cases::terms {
@@ -14,17 +15,51 @@ constexpr double kRounding = 1e-9;
 constexpr auto kCellsAlongDisc = static_cast<Index>(2 * Turbines::kCellsBetweenKnots);
 constexpr Index kMostPlacesUnderRims = 20'000;  // to either side, of all the discs together
 
-Relief read_map(const Section& section, const Grid& grid) {
+// In cells. Along an axis in which the heights are uniform there is nothing to blend.
+double read_reach(const Entry& entry, char axis, Index cells, double cell) {
+  const double reach = entry.number(kNotNegative) / cell;
+  if (reach == 0 || cells == 1) return 0;
+  if (reach + kRounding < 1 || 2 * reach > static_cast<double>(cells) + kRounding)
+    entry.reject(fmt::format(
+        "must be 0 along {}, or from one cell to half the map, which is from {:.6g} to {:.6g}",
+        axis, cell, static_cast<double>(cells) * cell / 2));
+  return reach;
+}
+
+CellMap read_taper(const Entry& entry, const CellMap& map, const Grid& grid) {
+  const std::vector<Entry> both =
+      entry.is_list() ? entry.tuple(2, "[0.5, 0.25], in x and z") : std::vector{entry, entry};
+  const Box& period = map.period();
+  const InPlane reach{read_reach(both[0], 'x', period.x.size(), grid.dx()),
+                      read_reach(both[1], 'z', period.z.size(), grid.dz())};
+  if (reach == InPlane{}) return map;
+  if (period.size() > kMostMapValues)
+    entry.reject(fmt::format("needs a map of at most {} cells, its zeros included, but this has {}",
+                             kMostMapValues, period.size()));
+  return tapered(map, reach);
+}
+
+Relief read_map(const Section& section, Case& c) {
   for (const char* key : {"height", "spacing"})
     if (const auto entry = section.find(key)) entry->reject("has an effect only with a shape");
-  const CellMap map = maps_of(section, kMapsOfSurface, grid).at("height");
+  const NamedMaps maps = maps_of(section, kMapsOfSurface, c.grid);
+  CellMap map = maps.at("height");
   const Entry path = section.require({{"path"}});
   if (map.shape().y.size() != 1) path.reject("names a file whose height is not by z and x alone");
   if (map.least() < 0)
     path.reject(fmt::format(
         "names a file whose height falls to {:.4g}. It counts from the lower wall, so is 0 or more",
         map.least()));
-  return {.map = map, .crest = map.greatest()};
+  note_doubt_of_tile(section, "surface", maps, c);
+  if (const auto taper = section.find("taper"))
+    map = read_taper(*taper, map, c.grid);
+  else
+    note_doubt_of_edges(map, c);
+  const auto heights = section.find("heights");
+  if (!heights) note_doubt_of_crests(map, c);
+  return {.map = map,
+          .has_blocks = heights && heights->choice({"smooth", "blocks"}) == 1,
+          .crest = map.greatest()};
 }
 
 // Rounds it to fit the box.
@@ -49,6 +84,8 @@ double read_spacing(const Entry& entry, char axis, double length, Index cells,
 }
 
 Relief read_shape(const Section& section, const Case& c) {
+  for (const char* key : {"tile", "taper", "heights"})
+    if (const auto entry = section.find(key)) entry->reject("has an effect only with a path");
   const Grid& grid = c.grid;
   Relief relief{.shape = Relief::Shape(section.require({{"shape", "path"}, "\"sinusoid\""})
                                            .choice({"sinusoid", "cubes", "riblets"})),
@@ -133,11 +170,12 @@ void require_fit(const Section& section, const Case& c) {
 }
 
 void read_surface(const Section& section, Case& c) {
-  constexpr std::array kKeys{"path", "data", "shape", "height", "spacing"};
+  constexpr std::array kKeys{"path",    "data", "shape", "height",
+                             "spacing", "tile", "taper", "heights"};
   if (std::ranges::none_of(kKeys, [&](const char* key) { return section.find(key).has_value(); }))
     return;
   const bool is_mapped = section.find("path") || (section.find("data") && !section.find("shape"));
-  Relief relief = is_mapped ? read_map(section, c.grid) : read_shape(section, c);
+  Relief relief = is_mapped ? read_map(section, c) : read_shape(section, c);
   relief.survey(c.grid);
   c.own.edit<Relief>() = relief;
   if (relief.exists()) require_fit(section, c);
@@ -150,6 +188,10 @@ KeyTable Surface::keys() {
   const Setting relief{"surface", [](const Case& c) { return Json(relief_of(c)); },
                        [](Case& c, const Json& json) { json.get_to(c.own.edit<Relief>()); },
                        kVersionOfThingsInFlow};
+  const Setting blocks{
+      "surface.has_blocks", [](const Case& c) { return Json(relief_of(c).has_blocks); },
+      [](Case& c, const Json& json) { json.get_to(c.own.edit<Relief>().has_blocks); },
+      kVersionOfDeclaredInputs};
   const auto later = [](const Entry& /*entry*/, Case& /*settings*/) {};
   return {.name = "surface",
           .rivals = {{"path", "shape"}},
@@ -157,7 +199,11 @@ KeyTable Surface::keys() {
                    {"shape", {relief}, later},
                    {"height", {}, later},
                    {"spacing", {}, later},
+                   {"tile", {}, later},
+                   {"taper", {}, later},
+                   {"heights", {blocks}, later},
                    {"data", {}, later}},
+          .derived = {doubts_of_maps()},  // with those of [[forces]]
           .complete = read_surface};
 }
 

@@ -1,5 +1,7 @@
 #include "cli/jobs/case_input.hpp"
 
+#include <fmt/ranges.h>
+
 #include <cstring>
 #include <fstream>
 
@@ -35,9 +37,12 @@ std::string read_case_text(const Path& path) {
 CaseInput case_of_text(const Path& path, const std::string& text, std::optional<Index> workers,
                        std::optional<std::string_view> original, std::string_view begun) {
   const Grid grid = parse_grid(text, original.value_or(text), path.string());
+  std::map<Path, std::vector<std::string_view>> used;  // the names that are read of each file
   const auto read = [&](const std::string& given, std::span<const std::string_view> names) {
     try {
-      return read_map_file(named_by(path, given), names, grid);
+      NamedMaps maps = read_map_file(named_by(path, given), names, grid);
+      std::ranges::copy(names, std::back_inserter(used[canonical(named_by(path, given))]));
+      return maps;
     } catch (const std::runtime_error& error) {
       NamedMaps held = maps_held_in(begun, given, names);
       if (held.empty()) throw;
@@ -52,6 +57,10 @@ CaseInput case_of_text(const Path& path, const std::string& text, std::optional<
   const std::string whole = with_maps(text, path.string(), read);
   CaseInput input{path, whole, workers,
                   parse_edited_case(whole, original.value_or(text), path.string())};
+  for (const auto& [file, names] : used)
+    if (const std::vector<std::string> unused = unused_in_map_file(file, names); !unused.empty())
+      remark(fmt::format("Warning: The case does not use {:.40} of {}", fmt::join(unused, ", "),
+                         file.filename().string()));
   if (workers) override_workers(input.settings, *workers);
   return input;
 }

@@ -132,6 +132,12 @@ class MapFile {
            fmt::join(names, " or "));
   }
 
+  std::vector<std::string> arrays() const {
+    std::vector<std::string> names = maps_;
+    for (const Other& stranger : strangers_) names.push_back(stranger.name);
+    return names;
+  }
+
  private:
   struct Other {
     std::string name;
@@ -144,8 +150,9 @@ class MapFile {
         name == kMapsOfSurface.front() &&
         (other.shape.size() > 1 || H5Aexists(dataset.id(), "DIMENSION_LIST") > 0 ||
          H5Aexists(dataset.id(), "DIMENSION_LABELS") > 0);
+    if (is_ground || std::ranges::count(kMapsOfForces, name) > 0) return maps_.push_back(name);
     // MATLAB keeps its own records under #refs#.
-    if (is_ground || std::ranges::count(kMapsOfForces, name) > 0 || name.starts_with('#')) return;
+    if (name.starts_with('#')) return;
     // A lone number is no axis. xarray keeps one for each dimension that is left out.
     if (other.shape.empty()) return;
     std::erase(other.shape, 1);
@@ -210,6 +217,7 @@ class MapFile {
   }
 
   hdf5::Reader file_;
+  std::vector<std::string> maps_;
   std::array<std::vector<Other>, 3> coordinates_;  // that are named for y, z and x
   std::vector<Other> strangers_;                   // arrays that are neither those nor maps
 };
@@ -225,6 +233,13 @@ NamedMaps read_map_file(const Path& path, std::span<const std::string_view> name
   for (const std::string_view name : names)
     if (auto map = file.read(std::string(name), grid)) maps.emplace(name, std::move(*map));
   return maps;
+}
+
+std::vector<std::string> unused_in_map_file(const Path& path,
+                                            std::span<const std::string_view> used) {
+  std::vector<std::string> names = MapFile(path).arrays();
+  for (const std::string_view name : used) std::erase(names, name);
+  return names;
 }
 
 }  // namespace millrace::inline files

@@ -11,4 +11,8 @@ namespace millrace::inline files {
 NamedMaps read_map_file(const Path& path, std::span<const std::string_view> names,
                         const Grid& grid);
 
+// The file's maps, and its other arrays that are no coordinates, but for those that are `used`.
+std::vector<std::string> unused_in_map_file(const Path& path,
+                                            std::span<const std::string_view> used);
+
 }  // namespace millrace::inline files

@@ -1,6 +1,5 @@
 // Solid ground, and forces from maps.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -146,14 +145,17 @@ TEST(Ground, TheFlowThroughItFallsWithTheStep) {
   EXPECT_LT(seepage(0.01), 0.3 * at_long_step);
 }
 
-Case open_channel_over(const CellMap& heights, std::string_view flow) {
+Case open_channel_over(const CellMap& heights, std::string_view flow,
+                       std::string_view surface = "") {
   return with_file(fmt::format(R"(
     grid = {{ size = [2, 1, 1], cells = [24, 16, 12] }}
     walls.top = "free-slip"
     flow = {{ {} }}
     initial.kind = "laminar"
-    surface.path = "a")",
-                               flow),
+    [surface]
+    path = "a"
+    {})",
+                               flow, surface),
                    {{"height", heights}});
 }
 
@@ -232,59 +234,59 @@ TEST(Ground, AJumpOfTheFlowRateIsRefusedOnlyInMixedPrecision) {
   EXPECT_NO_THROW(check(1.02, Precision::mixed));
 }
 
-TEST(Ground, AFenceOfOneCellIsRefusedOnlyInANewJob) {
+using Heights = std::function<double(double, double)>;
+constexpr const char* kBlocks = "heights = 'blocks'";
+
+Case over_heights(const Heights& height, std::string_view surface = "") {
+  return open_channel_over(map_of(12, 24, height), "re_bulk = 200", surface);
+}
+
+// What a new job over them is refused for, if anything.
+std::string doubt_of(const Heights& height, std::string_view surface = "") {
+  try {
+    require_no_idle_keys(over_heights(height, surface));
+  } catch (const BadInput& error) {
+    return error.what();
+  }
+  return "";
+}
+
+TEST(Ground, AFenceOfOneCellIsAskedAboutOnlyInANewJob) {
   for (const InPlane normal : {InPlane{1, 0}, {0, 1}, {1, 1}})
     for (const double base : {0.0, 0.125}) {
-      const auto fenced = [&](double cells) {
-        const auto height = [&](double k, double i) {
+      const auto fence = [&](double cells) {
+        return [=](double k, double i) {
           return base + (std::fmod(normal[0] * i + normal[1] * k, 12) < cells ? 0.25 : 0);
         };
-        return open_channel_over(map_of(12, 24, height), "re_bulk = 200");
       };
-      const Case thin = fenced(1);
-      EXPECT_THAT([&] { require_no_idle_keys(thin); },
-                  testing::ThrowsMessage<BadInput>(HasSubstr("one cell thick")));
-      EXPECT_NO_THROW(simulate(thin, {}));
-      EXPECT_NO_THROW(require_no_idle_keys(fenced(2)));
+      EXPECT_THAT(doubt_of(fence(1)), HasSubstr("Set surface.heights"));
+      EXPECT_NO_THROW(simulate(over_heights(fence(1)), {}));
+      EXPECT_EQ(doubt_of(fence(1), kBlocks), "");
+      EXPECT_EQ(doubt_of(fence(1), "heights = 'smooth'"), "");
+      EXPECT_EQ(doubt_of(fence(2)), "");
     }
 }
 
-Case over_a_thin_fence(double length) {
-  const auto fence = [&](double k, double i) { return k < length && i == 5 ? 0.25 : 0; };
-  return open_channel_over(map_of(12, 24, fence), "re_bulk = 200");
-}
-
-TEST(Ground, AShortFenceOfOneCellIsRefusedToo) {
-  for (const double length : {3, 7})
-    EXPECT_THROW(require_no_idle_keys(over_a_thin_fence(length)), BadInput);
-}
-
-TEST(Ground, AFenceOnAFootingIsRefusedButNotARidge) {
-  const auto check = [](std::array<double, 3> heights) {
-    const auto height = [&](double, double i) {
-      const auto distance = static_cast<std::size_t>(std::abs(i - 5));
-      return distance < heights.size() ? heights[distance] : 0;
-    };
-    require_no_idle_keys(open_channel_over(map_of(12, 24, height), "re_bulk = 200"));
-  };
-  EXPECT_THROW(check({0.4, 0.1, 0}), BadInput);
-  EXPECT_NO_THROW(check({0.45, 0.3, 0.15}));
-}
-
-void check_ground(const std::function<double(double, double)>& height) {
-  require_no_idle_keys(open_channel_over(map_of(12, 24, height), "re_bulk = 200"));
-}
-
-TEST(Ground, APostOrAFenceOfAnyLengthIsRefusedOnAFootingAndOnAHill) {
-  for (const double length : {1, 2, 7, 12})
-    for (const double footing : {0.0, 0.1, 0.18})
+TEST(Ground, APostOrAFenceOfAnyLengthIsAskedAboutOnAFootingAndOnAHill) {
+  for (const double length : {1, 2, 3, 7, 12})
+    for (const double footing : {0.0, 0.1, 0.18, 0.3})
       for (const double hill : {0.0, 0.05}) {
         const auto height = [&](double k, double i) {
           const double fence = i == 5 ? 0.4 : std::abs(i - 5) == 1 ? footing : 0;
           return (k < length ? fence : 0) + hill * (1 + std::cos(M_PI * (i - 4) / 12));
         };
-        EXPECT_THROW(check_ground(height), BadInput) << length << " " << footing << " " << hill;
+        EXPECT_THAT(doubt_of(height), HasSubstr("Set surface.heights"))
+            << length << " " << footing << " " << hill;
       }
+}
+
+TEST(Ground, ALowPostIsAskedAboutBesideATallBody) {
+  for (const double place : {2, 6, 15}) {
+    const auto height = [&](double k, double i) {
+      return k == 5 && i == place ? 0.1 : i >= 8 && i < 12 ? 0.8 : 0;
+    };
+    EXPECT_THAT(doubt_of(height), HasSubstr(fmt::format("at height[5, {}]", place)));
+  }
 }
 
 // On the face before the cell (k, i), up to a height of 0.25.
@@ -297,59 +299,140 @@ bool stops_flow(const Case& settings, int component, Index k, Index i) {
 
 TEST(Ground, APostOfTwoCellsStopsTheFlowUpToItsCrest) {
   const auto post = [](double k, double i) { return k < 2 && i < 2 ? 0.25 : 0; };
-  const Case settings = open_channel_over(map_of(12, 24, post), "re_bulk = 200");
-  require_no_idle_keys(settings);
-  for (const int c : {kU, kW}) EXPECT_TRUE(stops_flow(settings, c, 1, 1)) << c;
+  EXPECT_EQ(doubt_of(post), "");
+  for (const int c : {kU, kW}) EXPECT_TRUE(stops_flow(over_heights(post), c, 1, 1)) << c;
 }
 
-bool stops_flow_in_column_5(const Case& settings) {
-  return stops_flow(settings, kU, 0, 5) || stops_flow(settings, kU, 0, 6);
-}
-
-// Expected to fail.
-TEST(Ground, KnownIssueAStoredJobsFenceOfOneCellStopsTheFlowUpToItsCrest) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stops_flow_in_column_5(over_a_thin_fence(12))), "stops_flow");
-}
-
-// Expected to fail.
-TEST(Ground, KnownIssueAPostAmongRoughnessIsRefusedOrStopsTheFlowUpToItsCrest) {
-  for (const double length : {1, 2}) {
-    std::mt19937 random(1);
-    const auto height = [&](double k, double i) {
-      return k < length && i == 5 ? 0.25 : 0.1 * std::generate_canonical<double, 32>(random);
-    };
-    const Case settings = open_channel_over(map_of(12, 24, height), "re_bulk = 200");
-    require_no_idle_keys(settings);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stops_flow_in_column_5(settings)), "stops_flow");
+TEST(Ground, APostAmongRoughnessIsAskedAboutAndAsABlockStopsTheFlowUpToItsCrest) {
+  const auto height = [](double k, double i) {
+    return k == 0 && i == 5 ? 0.25 : 0.05 * (1 + std::sin(3 * k * k + 7 * i * i + k * i));
+  };
+  EXPECT_THAT(doubt_of(height), HasSubstr("Set surface.heights"));
+  const Case settings = over_heights(height, kBlocks);
+  for (const Index side : {0, 1}) {
+    EXPECT_TRUE(stops_flow(settings, kU, 0, 5 + side));
+    EXPECT_TRUE(stops_flow(settings, kW, side, 5));
   }
 }
 
-TEST(Ground, ARidgeWithHollowSidesIsNoFence) {
-  EXPECT_NO_THROW(
-      check_ground([](double, double i) { return 0.4 * std::exp(-std::abs(i - 12) / 2.4); }));
+TEST_P(EachMethod, AFenceOfOneBlockHoldsTheFlowAtItsFullHeight) {
+  for (const double slant : {0, 1}) {
+    const Case settings = over_heights(
+        [&](double k, double i) { return std::fmod(i + slant * k, 12) == 5 ? 0.25 : 0; }, kBlocks);
+    Outcome end = simulate_until(settings, GetParam(), 1);
+    for (Index j = 0; settings.grid.y(j) + 1 < 0.25; ++j)
+      for (const Index i : {5, 6})
+        EXPECT_LT(std::abs(end.arrays["u"](j, 0, i)),
+                  0.01 * std::sqrt(end.rows.back().wall_stress));
+  }
 }
 
-TEST(Ground, TheCornerOrTheTipOfAThickBodyIsNoPost) {
-  EXPECT_NO_THROW(check_ground(
-      [](double k, double i) { return std::abs(k - 5) + std::abs(i - 5) <= 3 ? 0.4 : 0; }));
-  EXPECT_NO_THROW(check_ground(
-      [](double k, double i) { return std::max(0.0, 0.6 - 0.2 * std::hypot(k - 5, i - 5)); }));
+TEST(Ground, AMapOfBlocksHasTheFlowAndTheDragOfTheSameCubes) {
+  const auto steady = [](std::string_view surface) {
+    const auto cubes = [](double k, double i) { return k < 3 && i < 3 ? 0.375 : 0; };
+    return simulate_until(with_file(fmt::format(R"(
+      grid = {{ size = [1, 1, 1], cells = [8, 10, 8] }}
+      walls.top = "free-slip"
+      flow = {{ viscosity = 0.5, pressure_gradient = 1 }}
+      initial.kind = "laminar"
+      surface = {{ {} }})",
+                                                surface),
+                                    {{"height", map_of(8, 8, cubes)}}),
+                          Scheme::rk3, 4);
+  };
+  const Outcome cubes = steady(kCubes), blocks = steady("path = 'a', heights = 'blocks'");
+  EXPECT_LT(distance(cubes.arrays, blocks.arrays), 1e-5);
+  EXPECT_NEAR(blocks.rows.back().wall_stress, cubes.rows.back().wall_stress, 1e-4);
+  EXPECT_NEAR(blocks.rows.back().wall_stress, 1 - std::pow(0.375, 3), 0.005);
 }
 
-TEST(Ground, AHumpThatJustBreaksALevelFloorIsNoFence) {
-  EXPECT_NO_THROW(check_ground([](double k, double i) {
-    const double hill = 0.8 - 0.03 * (std::pow(k - 5, 2) + std::pow(i - 17, 2));
-    const double hump = 0.12 - 0.005 * std::pow(k - 5, 2) - 0.15 * std::pow(i - 5, 2);
-    return std::max({0.0, hill, hump});
-  }));
+// Slots of one cell leave some planes without an open point of u.
+TEST(Ground, BlocksHaveTheirTrueVolume) {
+  const std::array<Heights, 3> maps{
+      [](double k, double i) { return 0.2 * (1 + std::sin(3 * k * k + 7 * i * i + k * i)); },
+      [](double, double i) { return std::fmod(i, 2) * 0.33; },
+      [](double k, double i) { return k == 0 && i == 23 ? 0.41 : 0; }};
+  for (const Heights& height : maps) {
+    const Case settings = over_heights(height, kBlocks);
+    for (const int c : {kU, kW}) {
+      double depth = 0;
+      for (Index j = 0; j < settings.grid.ny(); ++j)
+        depth += settings.grid.dy(j) * ground_of(settings)->components.at(c).volume_share[j];
+      EXPECT_NEAR(depth, 1 - relief_of(settings).mean_height, 1e-7) << c;
+    }
+  }
 }
 
-TEST(Ground, RandomRoughnessIsAcceptedAndStaysBilinear) {
+TEST(Ground, BlocksAreStoredAndAStoredJobStaysSmooth) {
+  const Heights post = [](double k, double i) { return k == 0 && i == 5 ? 0.25 : 0; };
+  const Case blocks = over_heights(post, kBlocks);
+  EXPECT_EQ(Json(blocks)["version"], 5);
+  EXPECT_EQ(Json(blocks).get<Case>(), blocks);
+  EXPECT_FALSE(Json(over_heights(post))["surface"].contains("has_blocks"));
+  EXPECT_THROW(require_continuation(over_heights(post), blocks), BadInput);
+  EXPECT_NO_THROW(require_continuation(
+      over_heights(post), over_heights(post, "heights = 'smooth'\ntile = true\ntaper = 0")));
+}
+
+TEST(Ground, RidgesHillsAndThickBodiesNeedNoKey) {
+  const std::vector<Heights> maps{
+      [](double, double i) { return std::max(0.0, 0.45 - 0.15 * std::abs(i - 5)); },
+      [](double, double i) { return 0.4 * std::exp(-std::abs(i - 12) / 2.4); },
+      [](double k, double i) { return std::abs(k - 5) + std::abs(i - 5) <= 3 ? 0.4 : 0; },
+      [](double k, double i) { return std::max(0.0, 0.6 - 0.2 * std::hypot(k - 5, i - 5)); },
+      [](double k, double i) {
+        return 0.2 * (1 + std::sin(M_PI * i / 4) * std::sin(M_PI * k / 6));
+      },
+      [](double k, double i) { return 0.5 / (1 + std::pow(std::hypot(k - 5, i - 10) / 2, 2)); },
+      // These have a side on the map's edge.
+      [](double, double i) { return i < 9 ? 0.3 : 0; },
+      [](double k, double i) { return i < 2 + std::floor(k / 2) * 3 ? 0.3 : 0; },
+      [](double, double i) { return 0.05 * std::fmod(i, 8); }};
+  for (int n = 0; const Heights& height : maps) EXPECT_EQ(doubt_of(height), "") << n++;
+}
+
+TEST(Ground, EdgesThatDoNotMeetAreAskedAbout) {
+  const auto expect_cliff = [](std::string_view axes, const Heights& height) {
+    EXPECT_THAT(doubt_of(height), HasSubstr(fmt::format("do not meet along {}.", axes)));
+    EXPECT_EQ(doubt_of(height, "taper = 0"), "");
+    EXPECT_EQ(doubt_of(height, "taper = 0.3"), "");
+  };
+  expect_cliff("x", [](double, double i) { return 0.01 * i; });
+  expect_cliff("z", [](double k, double i) { return 0.01 * (k + 1 + std::sin(M_PI * i / 12)); });
+  expect_cliff("x and z", [](double k, double i) { return 0.005 * i + 0.02 * k; });
+  // A hill that the edge cuts, and a town on a slope.
+  expect_cliff("x", [](double k, double i) {
+    return 0.4 * std::exp(-std::pow(std::hypot(k - 5.5, i - 1) / 3, 2));
+  });
+  expect_cliff("x", [](double k, double i) {
+    return 0.006 * i + (std::fmod(k, 6) < 3 && std::fmod(i, 8) > 4 && i < 16 ? 0.4 : 0);
+  });
+}
+
+TEST(Ground, ATaperJoinsTheEdgesAndLeavesTheRest) {
+  const auto height = [](double k, double i) { return 0.01 * i + 0.02 * k; };
+  const Case settings = over_heights(height, "taper = [0.5, 0.25]");
+  const CellMap &given = map_of(12, 24, height), &map = *relief_of(settings).map;
+  for (Index k = 0; k < 12; ++k)
+    for (Index i = 0; i < 24; ++i) {
+      const bool is_inside = k >= 3 && k < 9 && i >= 6 && i < 18;
+      EXPECT_TRUE(!is_inside || map.at(0, k, i) == given.at(0, k, i));
+      EXPECT_LT(std::abs(map.at(0, k, i) - map.at(0, k, i - 1)), 0.23 * M_PI / (4 * 6));
+      EXPECT_LT(std::abs(map.at(0, k, i) - map.at(0, k - 1, i)), 0.22 * M_PI / (4 * 3));
+    }
+  EXPECT_NEAR(map.mean(), given.mean(), 1e-7);
+  EXPECT_EQ(relief_of(settings).crest, map.greatest());
+  for (const char* wrong : {"taper = 0.6", "taper = 0.01", "taper = -1", "taper = [0.5]"})
+    EXPECT_THROW(over_heights(height, wrong), BadInput) << wrong;
+  EXPECT_THROW(over(fmt::format("{}, taper = 0.5", kCubes)), BadInput);
+}
+
+TEST(Ground, RandomRoughnessHasNoCliffAndStaysBilinear) {
   for (unsigned seed = 0; seed < 50; ++seed) {
     std::mt19937 random(seed);
     const CellMap map = map_of(
         12, 24, [&](double, double) { return 0.3 * std::generate_canonical<double, 32>(random); });
-    const Case settings = open_channel_over(map, "re_bulk = 200");
+    const Case settings = open_channel_over(map, "re_bulk = 200", "heights = 'smooth'");
     EXPECT_NO_THROW(require_no_idle_keys(settings));
     const auto ground = ground_of(settings);
     for (Index j = 0; j < ground->planes; ++j)
@@ -380,21 +463,23 @@ TEST_P(EachMethod, AFlowOverJaggedGroundSettlesOnAnyCells) {
   const auto jagged = [](double k, double i) {
     return std::sin(3 * k * k + 7 * i * i + k * i) > 0 ? 0.5 : 0.0;
   };
-  for (const auto& [length, viscosity, stretch] :
-       {std::tuple{1.0, 0.01, 0.0}, {4.0, 0.03, 3.0}, {16.0, 0.1, 1.0}, {16.0, 1.0, 0.0}}) {
-    const Case settings = with_file(fmt::format(R"(
+  for (const char* heights : {"smooth", "blocks"})
+    for (const auto& [length, viscosity, stretch] :
+         {std::tuple{1.0, 0.01, 0.0}, {4.0, 0.03, 3.0}, {16.0, 0.1, 1.0}, {16.0, 1.0, 0.0}}) {
+      SCOPED_TRACE(heights);
+      const Case settings = with_file(fmt::format(R"(
       grid = {{ size = [{0}, 1, {0}], cells = [8, 24, 8], stretch = {2} }}
       walls.top = "free-slip"
       flow = {{ viscosity = {1}, bulk_velocity = 0.2 }}
       initial.kind = "laminar"
-      surface.path = "a")",
-                                                length, viscosity, stretch),
-                                    {{"height", map_of(8, 8, jagged)}});
-    const std::vector<Row> rows = simulate(settings, {.scheme = GetParam(), .steps = 800}).rows;
-    EXPECT_NEAR(rows[795].wall_stress / rows.back().wall_stress, 1, 1e-3) << viscosity;
-    EXPECT_GT(rows.back().dt, 0.5 * rows[100].dt) << viscosity;
-    EXPECT_LT(std::abs(rows.back().energy_residual), 0.02 * rows.back().dissipation) << viscosity;
-  }
+      surface = {{ path = "a", heights = "{3}" }})",
+                                                  length, viscosity, stretch, heights),
+                                      {{"height", map_of(8, 8, jagged)}});
+      const std::vector<Row> rows = simulate(settings, {.scheme = GetParam(), .steps = 800}).rows;
+      EXPECT_NEAR(rows[795].wall_stress / rows.back().wall_stress, 1, 1e-3) << viscosity;
+      EXPECT_GT(rows.back().dt, 0.5 * rows[100].dt) << viscosity;
+      EXPECT_LT(std::abs(rows.back().energy_residual), 0.02 * rows.back().dissipation) << viscosity;
+    }
 }
 
 TEST_P(EachMethod, GroundAndMapsKeepTheirBitsAndSuitAnyLayout) {
