@@ -52,12 +52,16 @@ def test_logs_and_nodes_name_both_ends(start_cluster, case, flipping):
         assert f"a message between it and {other} arrived damaged" in node["note"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slab is summed once it is read")
-def test_a_flip_as_a_start_is_read_reaches_no_job(start_cluster, case, library, tmp_path):
+@pytest.mark.parametrize("chunks", [None, (4, 4, 4)])
+def test_a_flip_as_a_start_is_read_reaches_no_job(start_cluster, case, library, tmp_path, chunks):
     cluster = start_cluster(workers=1)
     field = field_on(GRID["cells"], 1.2)
     field["w"][12, 6, 8] = 0.1234567
     write_field(tmp_path / "start.h5", field)
+    if chunks:  # which are kept in memory, once they have been read
+        with h5py.File(tmp_path / "start.h5", "a") as start:
+            del start["w"]
+            start.create_dataset("w", data=field["w"], chunks=chunks)
     path = case(grid=GRID, time=ONE_STEP, initial={"kind": "file", "path": "start.h5"})
     reads = tmp_path / "reads"
     env = {**os.environ, "LD_PRELOAD": library("flip_a_read"), "READS": str(reads)}
@@ -72,6 +76,7 @@ def test_a_flip_as_a_start_is_read_reaches_no_job(start_cluster, case, library, 
             return final["w"][:].tobytes()
 
     calm = final_w(0)
-    # The last read of the second command is the one that is sent.
-    is_harmless = final_w(2 * reads.stat().st_size) in (None, calm)
-    assert is_harmless
+    assert calm is not None
+    for read in range(reads.stat().st_size):
+        is_harmless = final_w(reads.stat().st_size + read + 1) in (None, calm)
+        assert is_harmless, read

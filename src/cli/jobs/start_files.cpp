@@ -1,6 +1,7 @@
 #include "cli/jobs/start_files.hpp"
 
 #include "base/json.hpp"
+#include "cluster/client/upload.hpp"
 #include "files/slabs.hpp"
 
 namespace millrace::inline cli {
@@ -21,6 +22,18 @@ const StartField& StartFiles::open(const CaseInput& input) {
     open_key_ = key;
   }
   return open_;
+}
+
+// HDF5 shares its buffers between two openings of a file, so the first is closed before the second.
+void StartFiles::open_again(const CaseInput& input) {
+  const auto facts = [&] {
+    const StartField& field = open(input);
+    return encode(Json::array({field.grid, field.scalars, field.report}));
+  };
+  const Bytes first = facts();
+  open_ = {};
+  open_key_.clear();
+  if (facts() != first) refuse_two_readings();
 }
 
 std::optional<std::string> StartFiles::sum(const CaseInput& input) {

@@ -14,6 +14,9 @@ class StartFiles {
  public:
   // Valid until another field is opened. Reads no values.
   const StartField& open(const CaseInput& input);
+  // Makes what `open` gave read its file anew, with nothing kept from before. Throws if it finds
+  // another grid or conversion.
+  void open_again(const CaseInput& input);
   void check(const CaseInput& input);
   // With what the values show, once they are checked.
   StartReport report(const CaseInput& input);

@@ -188,6 +188,7 @@ std::string Submitter::send_with_field(const CaseInput& input, Json request) {
     tell(files_.report(input));
     request["conversion"] = files_.report(input);
   };
+  options.open_again = [&] { files_.open_again(input); };
   const Uploaded sent = upload_field(client_, files_.open(input), options);
   if (!sent.missing_parts.empty()) {
     remark(fmt::format("The field waits for its other parts: {}",

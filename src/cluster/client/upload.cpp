@@ -62,20 +62,6 @@ class UploadNote {
   std::string earlier_;
 };
 
-// Reads the slab when it is first wanted, under the lock.
-Payload velocity_over(const Box& slab, ArraySource& velocity, const std::vector<std::string>& names,
-                      std::mutex& reading) {
-  return [&, values = std::vector<double>()](const auto& add) mutable {
-    if (values.empty()) {
-      values.resize(names.size() * slab.size());
-      const std::lock_guard lock(reading);
-      for (double* next = values.data(); const std::string& name : names)
-        velocity.read(name, View::packed(std::exchange(next, next + slab.size()), slab));
-    }
-    add(bytes_of(std::span(values)));
-  };
-}
-
 // Gives the shard's checksum once it is on its owner. Throws Unreachable.
 std::uint64_t send_directly(Transfer& transfer, const Json& place, Index bytes,
                             const Payload& payload) {
@@ -160,6 +146,11 @@ class FieldSender {
   // The leader has the last word, since a slab that it took may be lost while the others are sent.
   Uploaded send() {
     if (own_.contains(0)) keep_open_during(options_.check);
+    keep_open_during([&] {
+      for (Index number = own_.begin; number < own_.end; ++number)
+        first_sums_[number] = checksum(bytes_of(std::span<const double>(values_of(number))));
+      options_.open_again();
+    });
     Json begun = open(true);
     if (!keep_open_during([&] { return has_same_slabs(begun); })) {
       if (options_.part)
@@ -186,8 +177,25 @@ class FieldSender {
   Index bytes_of_slab(Index number) const {
     return std::ssize(names_) * slabs_.at(number).size() * Index{sizeof(double)};
   }
+
+  std::vector<double> values_of(Index number) {
+    const Box& slab = slabs_[number];
+    std::vector<double> values(names_.size() * slab.size());
+    const std::lock_guard lock(reading_);
+    for (double* next = values.data(); const std::string& name : names_)
+      field_.arrays->read(name, View::packed(std::exchange(next, next + slab.size()), slab));
+    return values;
+  }
+
+  // Reads the slab when it is first wanted. It is compared once it has its shard's checksum.
   Payload payload_of(Index number) {
-    return velocity_over(slabs_[number], *field_.arrays, names_, reading_);
+    return [this, number, values = std::vector<double>()](const auto& add) mutable {
+      const bool is_first = values.empty();
+      if (is_first) values = values_of(number);
+      const ByteView bytes = bytes_of(std::span(values));
+      add(bytes);
+      if (is_first && checksum(bytes) != first_sums_.at(number)) refuse_two_readings();
+    };
   }
 
   // Reading a large file can take longer than the leader keeps an idle upload.
@@ -252,8 +260,9 @@ class FieldSender {
   Transfer transfer_;
   std::vector<std::string> names_{"u", "v", "w"};
   std::vector<Box> slabs_;
-  Range own_;                       // the numbers of the slabs that it is to send
-  std::optional<UploadNote> note_;  // a part needs none, since the leader knows its key
+  Range own_;                                  // the numbers of the slabs that it is to send
+  std::optional<UploadNote> note_;             // a part needs none, since the leader knows its key
+  std::map<Index, std::uint64_t> first_sums_;  // of those slabs' values
   std::string upload_;
   int fresh_starts_ = 0;
   std::mutex reading_;
@@ -301,6 +310,12 @@ void send_slabs(Transfer& transfer, const std::string& upload, std::span<const S
     if (!turn) turn = take_turn();
     relay(transfer, path, bytes, open(number));
   });
+}
+
+void refuse_two_readings() {
+  fail(
+      "two readings of the start's file differ, so either it is being changed or this machine gave "
+      "wrong bits; run this again");
 }
 
 Uploaded upload_field(const Client& client, const StartField& field, const UploadOptions& options) {

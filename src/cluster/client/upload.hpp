@@ -28,6 +28,9 @@ struct UploadOptions {
   // The part that has the first slab calls it before sending any. The other parts' slabs are kept
   // however long that takes.
   std::function<void()> check = [] {};
+  // Makes the field forget all that it has read. Each slab is read before and after this, and is
+  // sent only if both readings agree.
+  std::function<void()> open_again = [] {};
 };
 
 struct Uploaded {
@@ -38,5 +41,7 @@ struct Uploaded {
 // It goes on from an interrupted upload with the same fingerprint, if what that has sent is still
 // the same.
 Uploaded upload_field(const Client& client, const StartField& field, const UploadOptions& options);
+
+[[noreturn]] void refuse_two_readings();
 
 }  // namespace millrace::inline client
