@@ -9,7 +9,7 @@ HDF5 seeks while it writes, and S3 takes a file only in order.
 | Make each file locally, send it, and remove it | Built |
 
 So an archive's records come in batches, each in a folder named by its saves, and no batch depends on another. A folder sets an earlier export's files aside, and
-S3 cannot, so a prefix takes one export.
+S3 cannot, so [a prefix takes one export](one-content-for-a-name.md).
 
 A test changed three bytes of each file on its way. I expected a refusal, as the body's SHA-256 is signed. SeaweedFS stored the damaged files, and the archive
 then deleted the cluster's sound ones. Every body now has a `Content-MD5` too, which that server does check. Kept copies share the client, so they pay for the

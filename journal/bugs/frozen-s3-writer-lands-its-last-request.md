@@ -35,3 +35,5 @@ These were weighed for that, by reading Amazon's guide to multipart uploads. Non
 | The repeat waits, and then removes what has landed | A proxy may hold a request for any time |
 
 A server without conditions has no way to stop a request that has been sent. `a_server_without_conditions` is expected to fail, with one that refuses them.
+
+**Since 0.6.0,** the lock and the conditions are gone, and both tests pass: [a name has one content](../one-content-for-a-name.md).

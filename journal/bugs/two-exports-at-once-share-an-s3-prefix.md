@@ -19,3 +19,5 @@ arrives after the listing gives that refusal, so one from the same staging folde
 
 **Cost.** Two small reads for each file, and three small requests every 4 s. After a kill or a failure, a command from
 another folder waits 20 s.
+
+**Since 0.6.0,** the writers [agree on one of them](../one-content-for-a-name.md), with no lock or condition.

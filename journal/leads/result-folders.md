@@ -26,4 +26,4 @@
 | `export 180` takes a run's folder that is named with digits for a job's id | [Fixed](../bugs/small-faults-of-a-runs-folder.md) |
 | Ctrl-C on `run` in a pipe, or a closed terminal, saves but exits 1 | [Fixed](../bugs/small-faults-of-a-runs-folder.md) |
 | `Results.diagnostics()` needs `summary.json`, which a first run has yet to write; a set of probes with no records at first may be numbered differently in two folders | The first by reading only. [The second is fixed](../bugs/probes-are-numbered-differently-in-two-folders.md) |
-| In S3, running a finished part again can spoil an export | No bug, by reading. That begins a new export of a later save, as in a folder. The field gives an error, and no wrong value, until the other parts follow. A job that has gone back instead is refused |
+| In S3, running a finished part again can spoil an export | No longer: a later save [goes to a subfolder](../one-content-for-a-name.md) |

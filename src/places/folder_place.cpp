@@ -162,19 +162,6 @@ class FolderPlace final : public Place {
   }
 
  private:
-  void write_new(const std::string& name, ByteView contents) const override {
-    call([root = root_, name, whole = Bytes(contents.begin(), contents.end())] {
-      const Path path = root / name, partial = partial_path(path);
-      create_between(root, Path(name).parent_path());
-      write_file_durably(partial, whole);
-      // Some file systems have no links.
-      if (::link(partial.c_str(), path.c_str()) != 0 && errno != EEXIST && !fs::exists(path))
-        fs::rename(partial, path);
-      fs::remove(partial);
-      sync_folder(path.parent_path());
-    });
-  }
-
   // A call into a hung share cannot be interrupted. So it has a thread of its own, which can be
   // left behind, and `work` must own all that it uses.
   template <class Work>

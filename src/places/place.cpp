@@ -38,13 +38,12 @@ Bytes Place::read_whole(const std::string& name) const {
   return whole;
 }
 
-Bytes Place::write_if_absent(const std::string& name, ByteView contents) const {
+std::optional<Bytes> Place::read_if_there(const std::string& name) const {
   try {
     return read_whole(name);
   } catch (const NoSuchFile&) {
-    write_new(name, contents);
+    return std::nullopt;
   }
-  return read_whole(name);
 }
 
 Payload Place::payload(std::string name) const {

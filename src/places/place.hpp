@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <stdexcept>
 #include <stop_token>
 #include <string>
@@ -37,9 +38,9 @@ struct PlaceOptions {
   std::function<void(Index bytes)> pace = [](Index) {};
   // If set, it is asked before each request to S3, so that a long write outlasts its first keys.
   std::function<S3Settings()> renewed;
-  // Called before each try of a request that makes, replaces or removes a file in S3. It may throw.
-  // However late that request arrives, it has no effect if the file has changed since the call.
-  std::function<void()> before_change;
+  // If set, it is asked when S3 has failed a request for that long, in a way that may pass, whether
+  // to go on trying. Else a request gets a few tries.
+  std::function<bool(Seconds failed_for, const std::string& error)> outlasts;
 };
 
 // A name is relative to the place, and may have slashes. Every method throws once the place has
@@ -54,7 +55,7 @@ class Place {
   // nothing. It makes no bucket.
   virtual void create() const = 0;
   // The file appears, or replaces another, only when it is whole and durable. If `contents` throws,
-  // nothing changes.
+  // nothing changes. It may be called again, if the place loses what it was given.
   virtual void write(const std::string& name, Index bytes, const Payload& contents) const = 0;
   // Fewer bytes only at the file's end. Throws NoSuchFile or UnreadableFile.
   virtual Bytes read(const std::string& name, Index offset, Index bytes) const = 0;
@@ -65,15 +66,10 @@ class Place {
 
   void write_whole(const std::string& name, ByteView contents) const;
   Bytes read_whole(const std::string& name) const;
-  // Writes a small file unless one has that name, and returns what the file then holds. Of several
-  // writers at once, all get the same, unless the place has no conditional write.
-  Bytes write_if_absent(const std::string& name, ByteView contents) const;
+  // Nothing if the place has no such file.
+  std::optional<Bytes> read_if_there(const std::string& name) const;
   // It tries a few times to read an UnreadableFile. Valid while this object is.
   Payload payload(std::string name) const;
-
- private:
-  // Does nothing if the file exists.
-  virtual void write_new(const std::string& name, ByteView contents) const = 0;
 };
 
 }  // namespace millrace::inline places

@@ -20,6 +20,9 @@ constexpr int kMostTries = 4;
 // A bucket that thousands of machines call at once asks them to slow down while it grows.
 constexpr int kMostTriesWhenBusy = 9;
 constexpr double kFirstPauseSeconds = 0.1;
+constexpr int kMostDoublings = 8;
+// A server may say nothing while it joins an upload's parts, which can take minutes.
+constexpr double kPatienceForAnEnd = 20;
 constexpr std::size_t kLargestAnswer = 64 << 20;
 
 using Handle = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
@@ -63,7 +66,6 @@ Headers headers_for(const S3Request& request, const S3Settings& settings) {
     add("Content-MD5: " + std::string(text.begin(), text.begin() + letters));
   }
   if (request.body) add("Content-Type: application/octet-stream");
-  if (!request.condition.empty()) add(request.condition);
   if (!settings.session_token.empty()) add("x-amz-security-token: " + settings.session_token);
   return headers;
 }
@@ -80,21 +82,14 @@ std::string error_in(const S3Request& request, const S3Response& response) {
   return answer.get_child_optional(request.result) ? "" : kNotS3;
 }
 
-int tries_for(const S3Response& response) {
+int tries_for(const S3Request& request, const S3Response& response) {
   if (response.error.empty()) return 1;
   if (response.error == "SlowDown" || response.status == 429) return kMostTriesWhenBusy;
   const bool is_refusal =
       response.status / 100 == 3 || response.status / 100 == 4 || response.status == 501;
   const bool may_pass =
-      response.error == "RequestTimeout" || response.error == "ConditionalRequestConflict";
+      response.error == "RequestTimeout" || (response.status == 409 && !request.ends_an_upload);
   return is_refusal && !may_pass ? 1 : kMostTries;
-}
-
-// Of an upload in parts, only the request that completes it does.
-bool changes_a_file(const S3Request& request) {
-  const std::string_view method = request.method;
-  return method == "POST" ? request.query.contains("uploadId")
-                          : method != "GET" && request.query.empty();
 }
 
 // One try of a request.
@@ -104,6 +99,7 @@ class Exchange {
 
   S3Response run(const std::string& url, const S3Request& request, const S3Settings& settings) {
     const Headers headers = headers_for(request, settings);
+    if (request.ends_an_upload) patience_ *= kPatienceForAnEnd;
     curl_easy_reset(handle_);
     set(CURLOPT_URL, (url + path_and_query(request)).c_str());
     set(CURLOPT_CUSTOMREQUEST, request.method);
@@ -168,13 +164,13 @@ class Exchange {
     if (sent != sent_ || got != got_) moved_at_ = monotonic_seconds();
     sent_ = sent;
     got_ = got;
-    has_given_up_ = options_.stop.stop_requested() ||
-                    monotonic_seconds() - moved_at_ > options_.patience.count();
+    has_given_up_ = options_.stop.stop_requested() || monotonic_seconds() - moved_at_ > patience_;
     return !has_given_up_;
   }
 
   CURL* handle_;
   const PlaceOptions& options_;
+  double patience_ = options_.patience.count();
   Bytes body_;
   Index sent_ = 0;
   Index got_ = 0;
@@ -232,16 +228,22 @@ S3Bucket::~S3Bucket() = default;
 S3Response S3Bucket::send(const S3Request& request) const {
   Handle handle = connections_->take();
   S3Response response;
+  std::optional<double> first_failure;
   for (int tries = 1;; ++tries) {
-    if (options_.before_change && changes_a_file(request)) options_.before_change();
     Exchange exchange(handle.get(), options_);
     const S3Settings latest = options_.renewed ? options_.renewed() : settings_;
     response =
         exchange.run(url_, request, latest.endpoint == settings_.endpoint ? latest : settings_);
+    const int most_tries = tries_for(request, response);
+    if (most_tries == 1) break;
+    first_failure = first_failure.value_or(monotonic_seconds());
+    if ((tries >= most_tries || exchange.has_given_up()) &&
+        !(options_.outlasts &&
+          options_.outlasts(Seconds(monotonic_seconds() - *first_failure), response.error)))
+      break;
     // At random, so that machines which failed together do not return together.
-    const Seconds pause(kFirstPauseSeconds * (1 << tries) * random_bytes(1).front() / 255);
-    if (tries >= tries_for(response) || exchange.has_given_up() ||
-        !pause_unless_stopped(options_.stop, pause))
+    const double longest = kFirstPauseSeconds * (1 << std::min(tries, kMostDoublings));
+    if (!pause_unless_stopped(options_.stop, Seconds(longest * random_bytes(1).front() / 255)))
       break;
   }
   connections_->give_back(std::move(handle));

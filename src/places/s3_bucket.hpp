@@ -15,8 +15,8 @@ struct S3Request {
   std::map<std::string, std::string> query;  // libcurl signs these in the order that it gets them
   std::optional<ByteView> body;
   std::string range;             // as in "0-99"
-  std::string condition;         // a header, as in "If-None-Match: *"
   const char* result = nullptr;  // an element without which the answer is no success
+  bool ends_an_upload = false;
 };
 
 struct S3Response {
@@ -35,7 +35,7 @@ class S3Bucket {
   S3Bucket(const std::string& bucket, S3Settings settings, PlaceOptions options);
   ~S3Bucket();
 
-  // Tries a few times, while the network or the server fails in a way that may pass.
+  // Tries again, while the network or the server fails in a way that may pass.
   S3Response send(const S3Request& request) const;
 
  private:

@@ -8,7 +8,7 @@ namespace millrace::inline places {
 namespace {
 
 constexpr std::size_t kBucketBegins = std::string_view("s3://").size();
-constexpr const char* kIfAbsent = "If-None-Match: *";
+constexpr int kMostUploads = 3;
 
 std::string_view advice_for(const S3Response& response) {
   if (response.error == "ExpiredToken") return "; AWS_SESSION_TOKEN has expired";
@@ -18,35 +18,32 @@ std::string_view advice_for(const S3Response& response) {
   return response.status == 403 ? "; access is denied, so check the keys and their rights" : "";
 }
 
+// The server has dropped an upload in parts, or has completed it without that answer arriving.
+struct UploadGone : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 class S3Place final : public Place {
  public:
   S3Place(const PlaceAccess& access, const PlaceOptions& options)
       : address_(access.address + "/"),
         prefix_(address_.substr(address_.find('/', kBucketBegins) + 1)),
         bucket_(address_.substr(kBucketBegins, address_.find('/', kBucketBegins) - kBucketBegins),
-                access.s3, options),
-        is_guarded_(options.before_change != nullptr) {}
+                access.s3, options) {}
 
   void create() const override {}
 
   void write(const std::string& name, Index bytes, const Payload& contents) const override {
     if (bytes <= s3_part_bytes(bytes))
       return for_each_part(contents, bytes, s3_part_bytes(bytes), [&](const Bytes& whole) {
-        require_receipt(name, whole, change(name, {"PUT", prefix_ + name, {}, whole}));
+        require_receipt(name, whole, bucket_.send({"PUT", prefix_ + name, {}, whole}));
       });
-    const S3Response begun = require("write", name,
-                                     {.method = "POST",
-                                      .key = prefix_ + name,
-                                      .query = {{"uploads", ""}},
-                                      .body = ByteView(),
-                                      .result = "InitiateMultipartUploadResult.UploadId"});
-    const auto upload =
-        parse_xml(begun.body).get<std::string>("InitiateMultipartUploadResult.UploadId");
-    try {
-      write_parts(name, upload, bytes, contents);
-    } catch (...) {
-      bucket_.send({"DELETE", prefix_ + name, {{"uploadId", upload}}});
-      throw;
+    for (int uploads = 1;; ++uploads) {
+      try {
+        return upload_in_parts(name, bytes, contents);
+      } catch (const UploadGone&) {
+        if (uploads == kMostUploads) throw;
+      }
     }
   }
 
@@ -60,52 +57,14 @@ class S3Place final : public Place {
     return std::move(response.body);
   }
 
-  FileSizes list() const override {
-    FileSizes files;
-    for (const auto& [name, object] : list_from("")) files[name] = object.bytes;
-    return files;
-  }
+  FileSizes list() const override { return list_from(""); }
 
   void remove(const std::string& name) const override {
-    const S3Response response = change(name, {"DELETE", prefix_ + name});
+    const S3Response response = bucket_.send({"DELETE", prefix_ + name});
     if (response.error != "NoSuchKey") require_success("remove", name, response);
   }
 
  private:
-  struct Object {
-    Index bytes = 0;
-    std::string etag;
-  };
-
-  // That the file is as it is now. Empty if the server gives nothing to tell that by.
-  std::string condition_on(const std::string& name) const {
-    const std::map<std::string, Object> objects = list_from(name);
-    const auto found = objects.find(name);
-    if (found == objects.end()) return kIfAbsent;
-    return found->second.etag.empty() ? "" : "If-Match: " + found->second.etag;
-  }
-
-  // A condition fails for the rightful writer too, if an earlier request has only just arrived. A
-  // server that refuses one that still holds knows no such conditions.
-  S3Response change(const std::string& name, S3Request request) const {
-    if (!is_guarded_) return bucket_.send(request);
-    for (;;) {
-      const std::string condition = condition_on(name);
-      if (condition == kIfAbsent && !request.body) return {};  // there is nothing to remove
-      request.condition = condition == request.condition ? "" : condition;
-      S3Response response = bucket_.send(request);
-      const bool is_unmet = response.status == 412 || response.error == "NoSuchKey";
-      if (request.condition.empty() || !(is_unmet || response.status == 501)) return response;
-    }
-  }
-
-  void write_new(const std::string& name, ByteView contents) const override {
-    const S3Response response = bucket_.send(
-        {.method = "PUT", .key = prefix_ + name, .body = contents, .condition = kIfAbsent});
-    if (response.status == 501) return write_whole(name, contents);  // it knows no conditions
-    if (response.status != 412) require_receipt(name, contents, response);
-  }
-
   // S3's receipt is an ETag and no body. Any web server may say 200, and a proxy may drop the ETag.
   void require_receipt(const std::string& name, ByteView sent, const S3Response& response) const {
     require_success("write", name, response);
@@ -129,8 +88,8 @@ class S3Place final : public Place {
   }
 
   // The files whose names begin so.
-  std::map<std::string, Object> list_from(const std::string& start) const {
-    std::map<std::string, Object> files;
+  FileSizes list_from(const std::string& start) const {
+    FileSizes files;
     for (S3Request request{.query = {{"list-type", "2"}, {"prefix", prefix_ + start}},
                    .result = "ListBucketResult"};
          ;) {
@@ -139,9 +98,26 @@ class S3Place final : public Place {
       for (const auto& [tag, entry] : page)
         if (const std::string key = entry.get("Key", "");
             tag == "Contents" && key.starts_with(prefix_) && !key.ends_with('/'))
-          files[key.substr(prefix_.size())] = {entry.get<Index>("Size"), entry.get("ETag", "")};
+          files[key.substr(prefix_.size())] = entry.get<Index>("Size");
       if (!page.get("IsTruncated", false)) return files;
       request.query["continuation-token"] = page.get<std::string>("NextContinuationToken");
+    }
+  }
+
+  void upload_in_parts(const std::string& name, Index bytes, const Payload& contents) const {
+    const S3Response begun = require("write", name,
+                                     {.method = "POST",
+                                      .key = prefix_ + name,
+                                      .query = {{"uploads", ""}},
+                                      .body = ByteView(),
+                                      .result = "InitiateMultipartUploadResult.UploadId"});
+    const auto upload =
+        parse_xml(begun.body).get<std::string>("InitiateMultipartUploadResult.UploadId");
+    try {
+      write_parts(name, upload, bytes, contents);
+    } catch (...) {
+      bucket_.send({"DELETE", prefix_ + name, {{"uploadId", upload}}});
+      throw;
     }
   }
 
@@ -160,16 +136,19 @@ class S3Place final : public Place {
     });
     std::ostringstream text;
     boost::property_tree::write_xml(text, list);
-    require_success("write", name,
-                    change(name, {.method = "POST",
-                                  .key = prefix_ + name,
-                                  .query = {{"uploadId", upload}},
-                                  .body = bytes_of(text.view()),
-                                  .result = "CompleteMultipartUploadResult"}));
+    require("write", name,
+            {.method = "POST",
+             .key = prefix_ + name,
+             .query = {{"uploadId", upload}},
+             .body = bytes_of(text.view()),
+             .result = "CompleteMultipartUploadResult",
+             .ends_an_upload = true});
   }
 
   S3Response require(const char* verb, const std::string& name, const S3Request& request) const {
     S3Response response = bucket_.send(request);
+    if (response.error == "NoSuchUpload" || (request.ends_an_upload && response.status == 409))
+      throw UploadGone(complaint(verb, name, response));
     require_success(verb, name, response);
     return response;
   }
@@ -188,7 +167,6 @@ class S3Place final : public Place {
   std::string address_;  // with a final slash
   std::string prefix_;   // of every key; empty, or with a final slash
   S3Bucket bucket_;
-  bool is_guarded_;
 };
 
 }  // namespace

@@ -39,6 +39,8 @@ class Forwarding(socketserver.BaseRequestHandler):
     def pump(self, source, sink):
         with contextlib.suppress(OSError):
             while (data := source.recv(1 << 16)) and not self.server.is_absent:
+                if data.startswith((b"PUT /", b"POST /", b"DELETE /")):
+                    self.server.changes.append(data.partition(b"\r\n\r\n")[0].decode())
                 while self.server.holds_up(data):
                     time.sleep(0.05)
                 sink.sendall(self.server.changed(data))
@@ -54,6 +56,7 @@ class S3Server(socketserver.ThreadingTCPServer):
     def __init__(self, path):
         super().__init__(("127.0.0.1", 0), Forwarding)
         self.path, self.url = path, f"http://127.0.0.1:{self.server_address[1]}"
+        self.changes = []  # the heads of the requests that write or remove
         self.mend()
 
     def mend(self):

@@ -242,3 +242,22 @@ def test_a_shard_that_is_under_way_goes_on_with_renewed_keys(start_cluster, case
     s3.server.holds_up = lambda data: note(data) and False
     kept_at_rest(cluster, job)
     assert (b"GET", b"eu-west-1") in heads and (b"PUT", b"eu-west-1") not in heads
+
+
+def test_a_shard_that_reads_back_wrongly_is_written_again_with_no_removal(start_cluster, case, s3):
+    """A removal could arrive after the sound shard."""
+    cluster, spoilt = start_cluster(workers=1), []
+
+    def spoils_the_first(data):
+        if not spoilt and data.startswith(b"GET ") and any(
+                ".data " in head for head in s3.server.changes):
+            spoilt.append(name := data.split()[1].decode())
+            s3.change(f"s3:/{name}", lambda shard: bytes(len(shard)))
+
+    keep(cluster, s3)
+    s3.server.changes.clear()
+    s3.server.holds_up = spoils_the_first
+    job = cluster.submit(case(time={"steps": 2}))
+    kept_at_rest(cluster, job)
+    assert any(s3.server.send("GET", spoilt[0][1:]))
+    assert not any(head.startswith(f"DELETE {spoilt[0]} ") for head in s3.server.changes)

@@ -2,16 +2,17 @@
 
 import contextlib
 import json
+import re
 import shutil
 import subprocess
 import threading
+import uuid
 
-import h5py
 import numpy as np
 import pytest
 import xarray as xr
 
-from cluster import BINARY, background, millrace, wait_until
+from cluster import background, millrace, wait_until
 from s3_server import running_s3_server
 
 TABLES = {
@@ -32,11 +33,19 @@ def server(tmp_path_factory):
 def cluster(server, start_cluster, case, tmp_path, monkeypatch):
     """Its job 1 has finished."""
     server.mend()
+    server.changes.clear()
     monkeypatch.chdir(tmp_path)
     started = start_cluster(workers=2)
     started.wait_for(started.submit(case(**TABLES), "--workers", 2))
     yield started
     assert not list(tmp_path.glob("millrace-staging-*"))
+    assert not any("\r\nif-" in head.lower() for head in server.changes)
+    # An archive's files have the case's text, which `extend` changes.
+    contents = {}
+    for head in server.changes:
+        sent = re.match(r"(?s)PUT ([^? ]+) .*x-amz-content-sha256: ([0-9a-f]{64})", head)
+        if sent and not re.search(r"/job-.*\.(h5|xdmf)$", sent[1]):
+            assert contents.setdefault(sent[1], sent[2]) == sent[2], sent[1]
 
 
 def fetch(server, prefix, folder):
@@ -51,7 +60,7 @@ def visible_files(folder):
             and "/." not in f"/{(name := path.relative_to(folder))}"}
 
 
-def test_an_export_has_the_files_of_a_folder_and_a_prefix_of_its_own(server, cluster, tmp_path):
+def test_an_export_has_the_files_of_a_folder_and_a_prefix_has_one_job(server, cluster, tmp_path):
     def export(prefix, *options, job=1, who="writer", status=0):
         return cluster.command("export", job, "--out", prefix, *options, status=status,
                                env=server.environment(who)).stderr
@@ -68,10 +77,12 @@ def test_an_export_has_the_files_of_a_folder_and_a_prefix_of_its_own(server, clu
     for other in copy, parts:
         assert xr.load_dataset(other / "final.h5").equals(xr.load_dataset(local / "final.h5"))
 
-    assert "a prefix of its own" in export("s3://bucket/whole", status=2)
-    assert "a prefix of its own" in export("s3://bucket/parts", "--part", "1/3", status=2)
+    assert export("s3://bucket/whole") == ""
+    assert "goes to s3://bucket/parts/step_" in export("s3://bucket/parts", "--part", "1/3")
+    cluster.export(1, copy)
     cluster.wait_for(cluster.submit(tmp_path / "case.toml"))
-    assert "a prefix of its own" in export("s3://bucket/parts", "--part", "1/2", job=2, status=2)
+    for prefix in "s3://bucket/parts", "s3://bucket/whole":
+        assert "results of job 1" in export(prefix, "--part", "1/2", job=2, status=2)
     assert "AccessDenied" in export("s3://bucket/denied", who="reader", status=1)
     for command in "export", "archive":
         assert "is a URL" in cluster.command(command, 1, "--out", "gs://bucket", status=2).stderr
@@ -135,6 +146,24 @@ def results_in(server, prefix):
             if "/." not in f"/{name}"}
 
 
+def fresh_prefix():
+    return f"bucket/{uuid.uuid4().hex}"
+
+
+def earlier_mark(status):
+    """As 0.4.0 and 0.5.0 wrote it."""
+    return json.dumps({"format": 1, "job": "1", "submitted": status["submitted"]}).encode()
+
+
+def export_to(server, cluster, prefix, *options, job=1):
+    """Gives the prefix that has the results."""
+    done = cluster.command("export", job, "--out", f"s3://{prefix}", *options,
+                           env=server.environment())
+    used = done.stdout.split()[-1].removeprefix("s3://")
+    assert (used == prefix) == (f"goes to s3://{used}" not in done.stderr)
+    return used
+
+
 def test_an_archive_refuses_the_prefix_of_another_clusters_job(server, cluster):
     submitted = cluster.status(1)["submitted"]
     mark = {"format": 1, "job": "1", "submitted": submitted + 1e-3}
@@ -152,17 +181,19 @@ def test_an_archive_overwrites_nothing_of_a_flow_that_was_given_up(
     shutil.copytree(cluster.folder, tmp_path / "backup")
     extend(cluster.up(), 40)
     cluster.command(*words, env=server.environment())
-    given_up = results_in(server, f"bucket/{prefix}")
+    given_up, cluster_status = results_in(server, f"bucket/{prefix}"), cluster.status(1)
     for name in server.names_in(f"bucket/{prefix}"):
-        if prefix == "unnoted" and ("history" in name or ".turns" in name):  # as 0.4.0 left it
+        if prefix == "unnoted" and "/.millrace-" in name:  # as 0.4.0 left it
             server.send("DELETE", f"bucket/{prefix}/{name}")
+            if name.endswith("job"):
+                server.send("PUT", f"bucket/{prefix}/{name}", earlier_mark(cluster_status))
     cluster.down()
     shutil.rmtree(cluster.folder)
     shutil.move(tmp_path / "backup", cluster.folder)
     cluster.up().command("resize", 1, "--workers", 1, "--min-workers", 1)
     extend(cluster, 40)
     done = cluster.command(*words, env=server.environment(), status=None)
-    assert set(given_up.values()) <= set(results_in(server, f"bucket/{prefix}").values())
+    assert given_up.items() <= results_in(server, f"bucket/{prefix}").items()
     assert "has been put back" in done.stderr if prefix == "noted" else done.returncode == 0
 
 
@@ -199,204 +230,201 @@ def test_records_that_are_joined_while_a_batch_is_sent_are_not_sent_again(
 
 @pytest.mark.parametrize("command", ["export", "archive"])
 @pytest.mark.parametrize("staging", [".", "elsewhere"])
-def test_a_second_writer_is_refused_and_the_first_goes_on(
-        server, cluster, without_locks, command, staging):
-    words = command, 1, "--out", f"s3://bucket/{command}-{len(staging)}"
-    environment = without_locks() | server.environment()
-    has_come, may_pass = hold_up(server, b"/snapshots/")
-    with background(*words, "--cluster", cluster.folder, env=environment) as first:
+def test_a_second_writer_is_refused_or_writes_the_same(
+        server, cluster, without_locks, tmp_path, command, staging):
+    prefix = f"bucket/{command}-{len(staging)}"
+    words, environment = (command, 1, "--out", f"s3://{prefix}"), without_locks()
+    local = cluster.export(1, tmp_path / "local")
+    with frozen(server, cluster, *words, at=b"/snapshots/", env=environment):
+        done = cluster.command(*words, "--staging", staging, env=environment | server.environment(),
+                               status=2 if staging == "." else 0, timeout=25)
+        assert ("another command is writing" in done.stderr) == (staging == ".")
+    copy = fetch(server, prefix, tmp_path / "copy")
+    for name in "step_000000010.h5", "step_000000020.h5", "y_1.h5":
+        (sent,), (expected,) = copy.rglob(name), local.rglob(name)
+        assert xr.load_dataset(sent).equals(xr.load_dataset(expected))
+
+
+@contextlib.contextmanager
+def frozen(server, cluster, *words, at, method=b"PUT", env=None):
+    """A command whose first request for such a name arrives only at the end, when it goes on."""
+    has_come, may_pass = hold_up(server, at, method)
+    holds_up = server.holds_up
+    server.holds_up = lambda data: b"/eu-west-1/" in data and holds_up(data)
+    with background(*words, "--cluster", cluster.folder,
+                    env=(env or {}) | server.environment() | {"AWS_REGION": "eu-west-1"}) as first:
         wait_until(has_come.is_set)
-        assert "another command is writing" in cluster.command(
-            *words, "--staging", staging, env=environment, status=2, timeout=25).stderr
+        yield
         may_pass.set()
         assert first.wait(120) == 0
 
 
-def test_the_late_request_of_a_killed_writer_does_not_refuse_the_next(server, cluster):
-    words, turn = ("export", 1, "--out", "s3://bucket/late"), "bucket/late/.turns/1-of-1."
-    spoil(server, b"/summary.json")
-    cluster.command(*words, env=server.environment(), status=1)
-    server.mend()
-    has_come, may_pass = hold_up(server, b"1-of-1.2")
-    with background(*words, "--cluster", cluster.folder, env=server.environment()) as export:
-        wait_until(has_come.is_set)
-        holds_up = server.holds_up
-        server.holds_up = lambda data: b"UNSIGNED-PAYLOAD" not in data and holds_up(data)
-        server.send("PUT", f"{turn}2", server.send("GET", f"{turn}1"))
-        may_pass.set()
-        assert export.wait(120) == 0
+@contextlib.contextmanager
+def together(server, cluster, *commands):
+    """They all find the prefix empty, and then all vote at once."""
+    voters = set()
+
+    def waits_for_the_others(data):
+        if re.match(rb"PUT \S+/\.millrace-votes/", data):
+            voters.add(threading.get_ident())
+            return len(voters) < len(commands)
+
+    server.holds_up = waits_for_the_others
+    with contextlib.ExitStack() as stack:
+        yield [stack.enter_context(background(
+            *words, "--cluster", cluster.folder, "--staging", f"writer-{number}",
+            env=server.environment(), stdout=subprocess.PIPE))
+            for number, words in enumerate(commands)]
 
 
 def test_of_two_jobs_exports_that_find_a_prefix_empty_one_gets_it(server, cluster, tmp_path):
     cluster.wait_for(cluster.submit(tmp_path / "case.toml"))
-    words = "--out", "s3://bucket/race", "--cluster", cluster.folder, "--staging"
-    claims = set()
-
-    def waits_for_the_other(data):
-        if data.startswith(b"PUT /bucket/race/.millrace-job"):
-            claims.add(threading.get_ident())
-            return len(claims) < 2
-
-    server.holds_up = waits_for_the_other
-    with background("export", 1, *words, "one", env=server.environment()) as one, \
-            background("export", 2, *words, "other", env=server.environment()) as other:
-        assert {one.wait(120), other.wait(120)} == {0, 2}
+    with together(server, cluster, *(("export", job, "--out", "s3://bucket/race")
+                                     for job in (1, 2))) as exports:
+        assert {export.wait(120) for export in exports} == {0, 2}
 
 
-def test_an_export_sets_aside_what_an_interrupted_one_left(server, cluster, tmp_path):
-    words = "export", 1, "--out", "s3://bucket/stale"
-    spoil(server, b"/summary.json")
-    cluster.command(*words, env=server.environment(), status=1)
-    server.mend()
-    extend(cluster, 30)
-    cluster.command(*words, "--no-fields", env=server.environment())
-    names = set(results_in(server, "bucket/stale"))
-    assert {name for name in names if not name.startswith("earlier/")} == {
-        str(name) for name in visible_files(cluster.export(1, tmp_path / "out", "--no-fields"))}
-    assert "earlier/final.h5" in names
+def test_exports_by_parts_that_begin_together_each_keep_to_one_folder(server, cluster, tmp_path):
+    commands = [("export", 1, "--out", "s3://bucket/crowd", "--part", f"{part}/{count}", *options)
+                for count, options in ((2, ()), (3, ("--compress",)))
+                for part in range(1, count + 1)]
+    with together(server, cluster, *commands) as exports:
+        used = [export.communicate(timeout=120)[0].split()[-1] for export in exports]
+        assert {export.returncode for export in exports} == {0}
+    assert len(set(used[:2])) == len(set(used[2:])) == 1
+    assert len(set(used) - {"s3://bucket/crowd"}) == 1 and used[0] != used[2]
+    for number in 0, 2:
+        copy = fetch(server, used[number].removeprefix("s3://"), tmp_path / str(number))
+        millrace("check", copy / "final.h5")
 
 
-def test_an_export_that_is_run_again_moves_only_its_own_files(server, cluster):
+def test_parts_stay_together_though_the_case_changes_between_them(server, cluster, tmp_path):
+    for part, every in ("1/2", 7), ("2/2", 8), ("1/2", 9):
+        assert export_to(server, cluster, "bucket/amended", "--part", part) == "bucket/amended"
+        cluster.command("amend", 1, "--set", f"checkpoint.every_steps={every}")
+    millrace("check", fetch(server, "bucket/amended", tmp_path / "copy") / "final.h5")
+
+
+def test_a_repeat_with_another_save_or_other_options_goes_to_a_subfolder(server, cluster, tmp_path):
     words = "export", 1, "--out", "s3://bucket/study"
-    spoil(server, b"/summary.json")
-    cluster.command(*words, env=server.environment(), status=1)
-    server.mend()
-    own = set(server.names_in("bucket/study"))
     cluster.command("archive", *words[1:], "--keep", env=server.environment())
-    cluster.command("export", 1, "--out", "s3://bucket/study/second", env=server.environment())
     server.send("PUT", "bucket/study/notes.csv", b"mine")
-    others = set(server.names_in("bucket/study")) - own
-    cluster.command(*words, "--no-fields", env=server.environment())
-    assert others <= set(server.names_in("bucket/study"))
+    server.changes.clear()
+    for mistake in ("--variables", "q"), ("--from-time", 99), ("--part", "1/2", "--variables", "q"):
+        cluster.command(*words, *mistake, env=server.environment(), status=2)
+    spoil(server, b"/summary.json")
+    cluster.command(*words, "--compress", env=server.environment(), status=1)
+    server.mend()
+    used = [export_to(server, cluster, "bucket/study", "--compress")]
+    first = results_in(server, "bucket/study")
+    used += [export_to(server, cluster, "bucket/study", *options)
+             for options in ((), ("--precision", "single"), ("--no-fields",))]
+    extend(cluster, 30)
+    used += [export_to(server, cluster, "bucket/study", "--no-fields") for _ in range(2)]
+    assert used[0] == "bucket/study" and len(set(used)) == 5 and used[-1] == used[-2]
+    assert first.items() <= results_in(server, "bucket/study").items()
+    assert set(results_in(server, used[-1])) == {
+        str(name) for name in visible_files(cluster.export(1, tmp_path / "out", "--no-fields"))}
+    assert not any(head.startswith("DELETE") for head in server.changes)
 
 
-def test_an_export_that_has_lost_its_turn_completes_no_upload(server, cluster, case):
-    grid = {"size": [6.283, 2.0, 3.142], "cells": [72, 64, 64]}  # for two parts
+@pytest.mark.parametrize("at, method, cells, options", [
+    (b"/final.h5 ", b"PUT", 8, ()), (b"/final.h5?uploadId", b"POST", 72, ()),
+    (b"/final.h5 ", b"PUT", 8, ("--no-fields",)), (b"/1-proposed", b"PUT", 8, ()),
+    (b"/.millrace-job", b"PUT", 8, ())])
+def test_a_frozen_writer_is_kept_out_by_a_server_without_conditions(
+        server, cluster, case, at, method, cells, options):
+    prefix, grid = fresh_prefix(), {"size": [6, 2, 3], "cells": [cells, 64, 64]}
     cluster.wait_for(cluster.submit(case(grid=grid, time={"steps": 1})))
-    has_come, may_pass = hold_up(server, b"/final.h5?partNumber=2")
-    with background("export", 2, "--out", "s3://bucket/lost", "--cluster", cluster.folder,
-                    env=server.environment()) as export:
-        wait_until(has_come.is_set)
-        server.send("PUT", "bucket/lost/.turns/1-of-1.2", b"its successor")
-        may_pass.set()
-        assert export.wait(120) == 1
-    assert "final.h5" not in server.names_in("bucket/lost")
 
+    def own_results():
+        return {name: data for name, data in results_in(server, used).items()
+                if not name.startswith("step_")}
 
-@contextlib.contextmanager
-def frozen_export(server, cluster, job, prefix, method, *options, passes=lambda data: False):
-    """Its request for final.h5 arrives at the end, and its turn can be taken before."""
-    has_come, may_pass = hold_up(server, b"/final.h5" + (
-        b"?uploadId" if method == b"POST" else b" "), method)
-    holds_up, own = server.holds_up, b"/eu-west-1/"
-    server.holds_up = lambda data: own in data and not passes(data) and (
-        holds_up(data) or (has_come.is_set() and not may_pass.is_set()))
-    with background("export", job, "--out", f"s3://{prefix}", *options, "--staging", "frozen",
-                    "--cluster", cluster.folder,
-                    env=server.environment() | {"AWS_REGION": "eu-west-1"}) as export:
-        wait_until(has_come.is_set)
-        turns = sum(name[-2] == "." for name in server.names_in(f"{prefix}/.turns"))
-        server.send("PUT", f"{prefix}/.turns/1-of-1.{turns + 1}", b"ended\n")  # saves the wait
-        yield
-        may_pass.set()
-        assert export.wait(120) == 1
-
-
-@pytest.mark.parametrize("method, cells", [(b"PUT", 8), (b"POST", 72), (b"DELETE", 8)])
-def test_a_frozen_writers_last_request_leaves_its_successors_file(
-        server, cluster, case, method, cells):
-    prefix, grid = f"bucket/{method.decode()}", {"size": [6, 2, 3], "cells": [cells, 64, 64]}
-    words = "export", 2, "--out", f"s3://{prefix}"
-    cluster.wait_for(cluster.submit(case(grid=grid, time={"steps": 1})))
-    if removes := method == b"DELETE":
-        spoil(server, b"/summary.json")
-        cluster.command(*words, "--staging", "frozen", env=server.environment(), status=1)
-        server.mend()
-    with frozen_export(server, cluster, 2, prefix, method, *["--no-fields"] * removes):
+    with frozen(server, cluster, "export", 2, "--out", f"s3://{prefix}", "--staging", "frozen",
+                at=at, method=method):
         cluster.command("extend", 2, "--steps", 2)
         cluster.wait_for(2, lambda now: now["saved_step"] == 2)
-        if removes:
-            assert "may yet" in cluster.command(*words, env=server.environment(), status=2).stderr
-            server.send("PUT", f"{prefix}/final.h5", b"another")
-        else:
-            cluster.command(*words, env=server.environment())
-        sent = results_in(server, prefix)
-    assert results_in(server, prefix) == sent
+        used = export_to(server, cluster, prefix, *options, job=2)
+        sent = own_results()
+    assert own_results() == sent and json.loads(sent["summary.json"])["steps"] == 2
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="only a server can stop a request that has been sent")
-def test_a_frozen_writer_is_kept_out_by_a_server_without_conditions(server, cluster):
-    def is_conditional(data):
-        return data.startswith(b"PUT /bucket/plain/final.h5 ") and b"\r\nIf-" in data
-
-    # Such a request fails its signature, and the answer is changed to "not implemented".
-    server.changed = lambda data: (data.replace(b"\r\nIf-", b"\r\nNo-", 1) if is_conditional(data)
-                                   else data.replace(b"HTTP/1.1 403", b"HTTP/1.1 501", 1))
-    with frozen_export(server, cluster, 1, "bucket/plain", b"PUT", passes=is_conditional):
-        extend(cluster, 21)
-        cluster.command("export", 1, "--out", "s3://bucket/plain", env=server.environment())
-        sent = results_in(server, "bucket/plain")
-    if results_in(server, "bucket/plain")["final.h5"] != sent["final.h5"]:
-        pytest.fail("the field of step 20 has replaced that of step 21")
-
-
-def test_an_export_is_refused_if_a_frozen_one_could_add_a_field_to_it(server, cluster):
-    with frozen_export(server, cluster, 1, "bucket/fewer", b"PUT"):
-        extend(cluster, 21)
-        done = cluster.command("export", 1, "--out", "s3://bucket/fewer", "--no-fields",
-                               env=server.environment(), status=2)
-        assert "may yet" in done.stderr
-
-
-def test_an_export_is_repeated_with_fewer_files_after_a_reboot(server, cluster, tmp_path):
-    words = "export", "1", "--out", "s3://bucket/reboot"
-    spoil(server, b"/final.h5")
-    cluster.command(*words, env=server.environment(), status=1)
-    server.mend()
-    server.send("PUT", "bucket/reboot/.turns/1-of-1.2", b"ended\n")  # saves the wait
-    (tmp_path / "boot").write_text("another\n")
-    reboot = 'mount --bind boot /proc/sys/kernel/random/boot_id && exec "$0" "$@"'
-    subprocess.run(["unshare", "-rm", "sh", "-c", reboot, BINARY, *words, "--no-fields",
-                    "--cluster", cluster.folder], env=server.environment(), check=True)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="no condition stops a late request for a file that is still absent")
 def test_a_killed_exports_late_field_is_not_put_beside_a_repeat_without_it(server, cluster):
-    words = "export", 1, "--out", "s3://bucket/buffered"
-    spoil(server, b"/final.h5")
-    cluster.command(*words, env=server.environment(), status=1)
-    server.mend()
-    extend(cluster, 21)
-    done = cluster.command(*words, "--no-fields", env=server.environment(), status=None)
-    server.send("PUT", "bucket/buffered/final.h5", b"of step 20")  # as a proxy that had held it
-    assert done.returncode != 0 or "final.h5" not in server.names_in("bucket/buffered")
-
-
-def test_a_writer_replaces_a_file_that_arrives_just_before_its_own(server, cluster):
-    has_come, may_pass = hold_up(server, b"/final.h5")
-    holds_up = server.holds_up
-    server.holds_up = lambda data: b"UNSIGNED-PAYLOAD" not in data and holds_up(data)
-    with background("export", 1, "--out", "s3://bucket/close", "--cluster", cluster.folder,
+    has_come, may_pass = hold_up(server, b"/final.h5 ")
+    with background("export", 1, "--out", "s3://bucket/buffered", "--cluster", cluster.folder,
                     env=server.environment()) as export:
         wait_until(has_come.is_set)
-        server.send("PUT", "bucket/close/final.h5", b"a frozen writer's")
+        export.kill()
+        export.wait()
+    extend(cluster, 21)
+    used = export_to(server, cluster, "bucket/buffered", "--no-fields")
+    may_pass.set()
+    server.send("PUT", "bucket/buffered/final.h5", b"of step 20")  # in case the forwarder's fails
+    assert "final.h5" not in server.names_in(used) and "summary.json" in server.names_in(used)
+
+
+@pytest.mark.parametrize("at, method", [(b"/records/", b"DELETE"), (b"/records/", b"PUT"),
+                                        (b"/.millrace-histories/", b"PUT"),
+                                        (b"/.millrace-histories/", b"DELETE")])
+def test_an_archives_late_request_changes_nothing_that_a_later_one_sent(
+        server, cluster, tmp_path, at, method):
+    prefix = fresh_prefix()
+    words = "archive", 1, "--out", f"s3://{prefix}", "--keep"
+    cluster.command(*words, env=server.environment())
+    extend(cluster, 30)
+    with frozen(server, cluster, *words, "--staging", "frozen", at=at, method=method):
+        extend(cluster, 40)
+        cluster.command(*words, env=server.environment())
+        sent = {name: data for name, data in results_in(server, prefix).items()
+                if "_000000040" in name}
+    assert sent.items() <= results_in(server, prefix).items()
+    copy = fetch(server, prefix, tmp_path / "copy")
+    assert list(xr.load_dataset(max(copy.rglob("y_1.h5"))).step) == list(range(2, 41, 2))
+    assert max(copy.glob("*/.millrace-histories/*")).name.startswith("000000040")
+
+
+def test_two_flows_that_are_archived_at_once_do_not_mix(server, cluster):
+    prefix = f"bucket/flows/job-1-{cluster.status(1)['submitted']:.0f}"
+    has_come, may_pass = hold_up(server, b"/.millrace-histories/0")
+    with background("archive", 1, "--out", "s3://bucket/flows", "--cluster", cluster.folder,
+                    env=server.environment()) as archive:
+        wait_until(has_come.is_set)
+        note = {"format": 1, "attempt_date": cluster.status(1)["history"][0]["date"] + 1,
+                "saved_step": 10}
+        server.send("PUT", f"{prefix}/.millrace-histories/of-a-copy", json.dumps(note).encode())
         may_pass.set()
-        assert export.wait(120) == 0
-    assert server.send("GET", "bucket/close/final.h5").startswith(b"\x89HDF")
+        assert archive.wait(120) == 2
+    assert not results_in(server, prefix) and cluster.status(1)["snapshots"] == [10, 20]
 
 
-def test_a_part_fits_those_that_0_4_0_sent(server, cluster, tmp_path):
-    mark = {"format": 1, "job": "1", "submitted": cluster.status(1)["submitted"]}
-    server.send("PUT", "bucket/old/.millrace-job-in-2-parts", json.dumps(mark).encode())
-    for part in "1/2", "2/2":
-        cluster.command("export", 1, "--out", "s3://bucket/old", "--part", part,
-                        env=server.environment())
-    field = fetch(server, "bucket/old", tmp_path / "copy") / "final.h5"
-    millrace("check", field)
-    with h5py.File(field) as index:
-        assert index.get("u", getlink=True).path.split("/")[2:] == ["past_1", "index", "u"]
+@pytest.mark.parametrize("left", [".millrace-job", ".millrace-job-in-2-parts", "final.h5"])
+def test_a_prefix_of_an_earlier_release_gets_no_new_results(server, cluster, tmp_path, left):
+    prefix = fresh_prefix()
+    server.send("PUT", f"{prefix}/{left}", old := earlier_mark(cluster.status(1)))
+    (used,) = {export_to(server, cluster, prefix, "--part", part) for part in ("1/2", "2/2")}
+    millrace("check", fetch(server, used, tmp_path / "copy") / "final.h5")
+    assert prefix not in (used, export_to(server, cluster, prefix))
+    assert server.send("GET", f"{prefix}/{left}") == old
+    assert all(name.startswith("step_") for name in results_in(server, prefix) if name != left)
+
+
+@pytest.mark.parametrize("command", ["export", "archive"])
+def test_an_outage_is_waited_out_with_one_snapshot_staged(server, cluster, tmp_path, command):
+    def goes_away(data):
+        if b"/snapshots/" in data:
+            server.is_absent = True
+            raise ConnectionResetError
+
+    server.holds_up, prefix = goes_away, fresh_prefix()
+    with background(command, 1, "--out", f"s3://{prefix}", "--cluster", cluster.folder,
+                    env=server.environment(), stderr=subprocess.PIPE) as writer:
+        assert "fails for now" in writer.stderr.readline()
+        staged = list(tmp_path.glob("millrace-staging-*/files/snapshots/step_*.h5"))
+        assert len(staged) == (1 if command == "archive" else 2)
+        server.mend()
+        assert writer.wait(120) == 0
+    assert sum(name.endswith("0.h5") for name in results_in(server, prefix)) == 2
 
 
 def test_an_archive_stages_no_more_snapshots_once_one_cannot_be_sent(server, cluster, tmp_path):

@@ -5,6 +5,7 @@
 #include "base/lanes.hpp"
 #include "cli/client_command.hpp"
 #include "cli/commands.hpp"
+#include "cli/jobs/archived_flow.hpp"
 #include "cli/jobs/output_folder.hpp"
 #include "cli/jobs/progress.hpp"
 #include "cli/jobs/record_batches.hpp"
@@ -32,15 +33,18 @@ struct ArchiveOptions {
 class Archive {
  public:
   // Job numbers repeat between clusters, and an archive may hold the only copy of a snapshot.
-  Archive(const ArchiveOptions& options, Json status)
+  Archive(Client& client, const ArchiveOptions& options)
       : user(folder_user(FolderUser::Command::archive, options.job, [] {})),
-        first_(std::move(status)) {
+        first_(client.get(brief_status_path(options.job))) {
     user.moves = !options.keep;
     const std::string name = fmt::format("job-{}-{:.0f}", first_.at("job").get<std::string>(),
                                          first_.at("submitted").get<double>());
-    if (options.to.is_in_s3())
-      s3.emplace(place_address(options.to.out) + "/" + name, options.to.staging, first_,
-                 std::nullopt);
+    if (options.to.is_in_s3()) {
+      s3.emplace(place_address(options.to.out) + "/" + name, options.to.staging, first_, "archive",
+                 Seconds::max());
+      s3->bind({{{"aligned", options.aligned}}, options.aligned ? "aligned" : "plain"});
+      flow.emplace(*s3, [this, &client] { return client.get(brief_status_path(user.job)); });
+    }
     folder = s3 ? s3->folder() : Path(options.to.out) / name;
     address = s3 ? s3->address() : folder.string();
     create_output_folder(folder);
@@ -52,7 +56,7 @@ class Archive {
   void require_fit(const Json& status) const {
     following_->require_held();
     require_same_job(user.job, first_.at("submitted"), status);
-    if (s3) s3->require_same_flow(status);
+    if (flow) flow->require_same(status);
   }
 
   // Has the cluster let go of `what`, which was read in the attempt of that date. Throws Superseded
@@ -68,6 +72,7 @@ class Archive {
   Path folder;
   std::string address;
   std::optional<S3Output> s3;
+  std::optional<ArchivedFlow> flow;  // with `s3`
 
  private:
   Json first_;
@@ -111,7 +116,7 @@ class RecordsDrain {
 
   ProbeSets send(HeldJob& job, Step last) {
     if (last <= sent_to_) return sent_probes_;
-    archive_.s3->note(last, job.status());
+    archive_.flow->note(last, job.status());
     send_batch(*archive_.s3, last, [&](const Path& batch) { sent_probes_ = write(job, batch); });
     sent_to_ = last;
     return sent_probes_;
@@ -134,7 +139,7 @@ class SnapshotRelease {
 
   void add(Step step, const Json& status) {
     if (archive_.s3) {
-      archive_.s3->note(step, status);
+      archive_.flow->note(step, status);
       archive_.s3->send(archive_.folder / "snapshots");
     }
     written_[step] = attempt_date_in(status);
@@ -175,7 +180,7 @@ class SnapshotRelease {
 
 void follow(Client& client, const ArchiveOptions& options) {
   const std::string path = brief_status_path(options.job);
-  Archive archive(options, client.get(path));
+  Archive archive(client, options);
   SnapshotDrain drain(client, archive.user, archive.folder, {.aligned = options.aligned});
   ProgressLine progress;
   SnapshotRelease release(client, archive);

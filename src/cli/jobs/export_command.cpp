@@ -1,7 +1,7 @@
 #include <charconv>
 #include <cmath>
-#include <regex>
 
+#include "base/build.hpp"
 #include "cli/client_command.hpp"
 #include "cli/commands.hpp"
 #include "cli/jobs/output_folder.hpp"
@@ -10,6 +10,7 @@
 #include "cli/jobs/s3_output.hpp"
 #include "cluster/client/held_job.hpp"
 #include "cluster/client/row_stream.hpp"
+#include "files/export/field_arrays.hpp"
 
 namespace millrace::inline cli {
 namespace {
@@ -78,11 +79,9 @@ ExportOptions options_for(const ExportRequest& request, const Grid& grid) {
 }
 
 void export_held(const ExportRequest& request, const Path& folder, HeldJob& job,
-                 const FolderLock& lock, const std::optional<Part>& part,
-                 bool fits_parts_of_0_4_0 = false) {
+                 const FolderLock& lock, const std::optional<Part>& part) {
   ExportOptions options = options_for(request, job.settings().grid);
   options.part = part;
-  options.fits_parts_of_0_4_0 = fits_parts_of_0_4_0;
   options.aligned = request.aligned;
   claim_output_folder(folder, job.status(), lock.user());
   export_results(job, lock, options);
@@ -120,54 +119,51 @@ void export_to_folder(const ExportRequest& request, Client& client, const std::s
   point_to_results(folder);
 }
 
-// The prefix may since have got its user's own files, and other prefixes within it.
-bool is_name_of_a_result(const std::string& name) {
-  static const std::regex kResult(
-      R"((final|series|diagnostics|breaks|walls|turbines|spectra_[xz]|averages_\d+|probes(_\d+)?|)"
-      R"(statistics(_wall_units|_folded)?|snapshots/step_\d+|planes/[xyz]_\d+|boxes/box_\d+))"
-      R"((\.parts/\d+-of-\d+)?\.(h5|xdmf|csv))");
-  return std::regex_match(name, kResult);
+// Throws BadInput for options that the job rules out.
+Binding binding_of(const ExportRequest& request, HeldJob& job) {
+  const ExportOptions options = options_for(request, job.settings().grid);
+  Json cells;
+  if (const auto& box = options.box) cells = *box;
+  return {{version(), job.contents(), part_in(request).value_or(Part{0, 0}).count, cells,
+           options.stride, options.statistics_from, options.statistics_to, options.fields,
+           request.aligned, chosen_variables(options.variables, job.settings()),
+           options.single_precision, static_cast<Index>(options.storage)},
+          fmt::format("step_{:09}", job.status().at("saved_step").get<Index>())};
 }
 
-// What an interrupted export sent, and this one will not replace, must not pass for this one's.
-// Of an export by parts that can only be the final field, as in a folder.
-void set_stale_files_aside(S3Output& s3, const std::optional<Part>& part) {
-  const auto is_staged = [&](const Path& name) {
-    return std::filesystem::exists(s3.folder() / name);
-  };
-  if (part && (part->number > 1 || is_staged("final.h5"))) return;
-  for (const auto& [name, size] : FileSizes(s3.found())) {
-    if (!is_name_of_a_result(name) || is_staged(name) || (part && !name.starts_with("final.")))
-      continue;
-    s3.keep_in_earlier(name);
-    s3.remove(name);
+// A whole export binds the prefix only once its files are made, and its summary then tells what was
+// said of the job. Parts cannot compare theirs, so all say what the first of them was told.
+void stage(const ExportRequest& request, Client& client, HeldJob& job, S3Output& s3) {
+  const std::optional<Part> part = part_in(request);
+  Binding binding = binding_of(request, job);
+  if (part && job.save()) {
+    binding.notes = job.description();
+    job.describe_as(s3.bind(binding));
   }
+  s3.empty_folder();
+  export_held(request, s3.folder(), job,
+              FolderLock(s3.folder(), exporter(client, job.status().at("job")), part), part);
+  if (part) return;
+  binding.contents.push_back(read_file(s3.folder() / "summary.json"));
+  s3.bind(binding);
 }
 
-// A series in S3 cannot be added to. So a prefix takes one export, though that may have to be run
-// again, as may its parts.
 void export_to_s3(const ExportRequest& request, Client& client, const std::string& id) {
+  constexpr Seconds kOutage{600};
   const std::optional<Part> part = part_in(request);
   const std::string name = part.value_or(Part{}).name();
   const Json status = client.get(brief_status_path(id));
-  S3Output s3(request.to.out, request.to.staging, status, part.value_or(Part{}));
+  S3Output s3(request.to.out, request.to.staging, status, name, kOutage);
+  const std::unique_ptr<Place> prefix = s3.open_within("");
   const FileSizes& found = s3.found();
-  if (!part && found.contains("summary.json")) refuse_a_used_prefix(s3.address());
-
-  const FolderLock lock(s3.folder(), exporter(client, id), part);
   const Try turn{.is_repeat = found.contains(".tried-" + name),
                  .finds_files = !found.empty() && !found.rbegin()->first.starts_with('.'),
                  .folder = checksum(bytes_of(s3.address()))};
   Index step = 0;
   with_held_job(client, id, part, HeldFor::results, part ? turn : Try{}, [&](HeldJob& job) {
     require_same_job(id, status.at("submitted"), job.status());
-    s3.note(job.status().at("saved_step"), job.status());
-    s3.place().write_whole(".tried-" + name, {});
-    export_held(request, s3.folder(), job, lock, part, part && s3.was_begun_by_0_4_0(*part));
-    s3.declare_export(Json::array({request.box, request.stride, request.from_time, request.to_time,
-                                   request.no_fields, request.aligned, request.variables,
-                                   request.precision, request.chunked, request.compress}));
-    set_stale_files_aside(s3, part);
+    if (part) prefix->write_whole(".tried-" + name, {});
+    stage(request, client, job, s3);
     s3.send(s3.folder());
     step = job.status().at("saved_step");
   });

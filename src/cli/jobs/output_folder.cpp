@@ -51,6 +51,11 @@ Json mark_of(const Json& status) {
       {"format", kMarkFormat}, {"job", status.at("job")}, {"submitted", status.at("submitted")}};
 }
 
+bool is_mark_of(const Json& mark, const Json& status) {
+  return mark.is_object() && mark.value("job", Json()) == status.at("job") &&
+         mark.value("submitted", Json()) == status.at("submitted");
+}
+
 void refuse_results_in(const std::string& place, const Json& found, const Json& status) {
   const Json owner = found.is_object() ? found.value("job", Json()) : Json();
   const std::string whose = !owner.is_string()          ? "an unknown job"
@@ -91,7 +96,7 @@ void claim_output_folder(const Path& folder, const Json& status, const FolderUse
   // In this order, since a sibling part marks the folder before it writes any results.
   const bool is_used = holds_results(folder);
   const Json found = read_object(path);
-  if (found == own) return remove_partial_marks(folder);
+  if (is_mark_of(found, status)) return remove_partial_marks(folder);
   if (is_used && !found.is_null()) refuse_results_in(folder, found, status);
   if (is_used && unmarked == Unmarked::refuse)
     if (const Json summary = read_object(folder / "summary.json"); !is_summary_of(summary, status))

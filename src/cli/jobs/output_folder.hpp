@@ -12,6 +12,8 @@ namespace millrace::inline cli {
 inline constexpr const char* kJobMark = ".millrace-job";
 // What that file holds.
 Json mark_of(const Json& status);
+// Whether a mark names that job, whatever else it has.
+bool is_mark_of(const Json& mark, const Json& status);
 // Tells whose results are there. `found` is their mark or their summary.
 [[noreturn]] void refuse_results_in(const std::string& place, const Json& found,
                                     const Json& status);

@@ -13,50 +13,76 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Its folder has both steps, and a digest of the times that its files have.
 struct Batch {
   Step first, last;
-
-  auto operator<=>(const Batch&) const = default;
-  std::string folder() const {
-    return fmt::format("records/saves_{:09}_{:09}", first.value, last.value);
-  }
+  std::string folder;
 };
 
 std::vector<double> values_in(const Path& file, const char* name) {
   return dataset_in(hdf5::Reader(file), name).read_all();
 }
 
-std::optional<Step> first_step_in(const Path& folder) {
+// Nothing if the folder has no records. The cluster may have lost some, so the steps alone do not
+// tell what a batch has.
+std::optional<Batch> batch_in(const Path& folder, Step last) {
   std::set<Step> steps;
-  for (const Path& file : fs::recursive_directory_iterator(folder))
-    if (file.extension() == ".h5") steps.emplace(static_cast<Index>(values_in(file, "step").at(0)));
-  return steps.empty() ? std::nullopt : std::optional(*steps.begin());
+  std::uint64_t digest = 0;
+  for (const Path& file : fs::recursive_directory_iterator(folder)) {
+    if (file.extension() != ".h5") continue;
+    steps.emplace(static_cast<Index>(values_in(file, "step").at(0)));
+    const std::vector<double> times = values_in(file, "time");
+    digest += checksum(bytes_of(std::span(times)),
+                       checksum(bytes_of(file.lexically_relative(folder).string())));
+  }
+  if (steps.empty()) return std::nullopt;
+  const Step first = *steps.begin();
+  return Batch{
+      first, last,
+      fmt::format("records/saves_{:09}_{:09}_{:08x}", first.value, last.value, digest >> 32)};
 }
 
-// The files of each, from its folder.
-std::map<Batch, std::vector<Path>> batches_within(const Batch& whole, const FileSizes& found) {
-  static const std::regex kName(R"(records/saves_(\d{1,18})_(\d{1,18})/(.*))");
-  std::map<Batch, std::vector<Path>> batches;
-  for (const auto& [name, size] : found)
-    if (std::smatch part; std::regex_match(name, part, kName))
-      if (const Batch own{Step(std::stoll(part[1])), Step(std::stoll(part[2]))};
-          own.first >= whole.first && own.last <= whole.last)
-        batches[own].emplace_back(part.str(3));
-  return batches;
+// The files that it replaces, each with its name within its batch. Any other batch that it replaces
+// has fewer steps, so two can never remove each other.
+std::map<std::string, Path> files_within(const Batch& whole, const FileSizes& found) {
+  static const std::regex kName(R"((records/saves_(\d{1,18})_(\d{1,18})_[0-9a-f]{8})/(.*))");
+  std::map<std::string, Path> files;
+  for (const auto& [name, size] : found) {
+    std::smatch part;
+    if (!std::regex_match(name, part, kName)) continue;
+    const Step first(std::stoll(part[2])), last(std::stoll(part[3]));
+    if (part[1] == whole.folder ||
+        (first >= whole.first && last <= whole.last && last - first < whole.last - whole.first))
+      files[name] = part.str(4);
+  }
+  return files;
 }
 
-// The cluster may have lost records that it once had, so the names alone do not tell.
-bool has_records_of(const S3Output& s3, const std::string& name, const Path& staged) {
-  if (!fs::exists(staged) || !s3.is_noted(name)) return false;
+bool has_records_of(const Path& staged, const Path& fetched) {
+  if (!fs::exists(staged)) return false;
   if (staged.extension() != ".h5") return true;
-  File fetched(s3.scratch_file(), O_WRONLY | O_CREAT | O_TRUNC);
-  s3.place().payload(name)([&](ByteView run) { fetched.write_at(fetched.size(), run); });
   try {
-    return has_own_contents(hdf5::Reader(fetched.path())) &&
-           std::ranges::includes(values_in(staged, "time"), values_in(fetched.path(), "time"));
+    return has_own_contents(hdf5::Reader(fetched)) &&
+           std::ranges::includes(values_in(staged, "time"), values_in(fetched, "time"));
   } catch (const std::runtime_error&) {
     return false;
   }
+}
+
+// Copies that file of the archive into `earlier`, unless `staged` has all that it has.
+void keep_any_more(const S3Output& s3, const std::string& name, const Path& staged) {
+  std::uint64_t digest = 0;
+  try {
+    File fetched(s3.scratch_file(), O_WRONLY | O_CREAT | O_TRUNC);
+    s3.place().payload(name)([&](ByteView run) {
+      fetched.write_at(fetched.size(), run);
+      digest = checksum(run, digest);
+    });
+  } catch (const NoSuchFile&) {
+    return;  // another archive has replaced it
+  }
+  if (!has_records_of(staged, s3.scratch_file()))
+    s3.send_file(s3.scratch_file(), fmt::format("earlier/{:016x}/{}", digest, name));
 }
 
 }  // namespace
@@ -66,27 +92,23 @@ void send_batch(S3Output& s3, Step last, const std::function<void(const Path&)>&
   fs::remove_all(unnamed.parent_path());
   create_folders(unnamed);
   write(unnamed);
-  const std::optional<Step> first = first_step_in(unnamed);
-  if (!first) return;
-  const Batch batch{*first, last};
-  const Path staged = s3.folder() / batch.folder();
+  const std::optional<Batch> batch = batch_in(unnamed, last);
+  if (!batch) return;
+  const Path staged = s3.folder() / batch->folder;
   fs::rename(unnamed, staged);
 
   std::vector<std::string> repeated;
-  for (const auto& [earlier, files] : batches_within(batch, s3.found()))
-    for (const Path& file : files) {
-      const std::string name = earlier.folder() / file;
-      if (earlier == batch && !s3.is_noted(name)) continue;  // `send` keeps it
-      if (!has_records_of(s3, name, staged / file)) s3.keep_in_earlier(name);
-      if (earlier != batch) repeated.push_back(name);
-    }
+  for (const auto& [name, file] : files_within(*batch, s3.found())) {
+    keep_any_more(s3, name, staged / file);
+    if (!name.starts_with(batch->folder)) repeated.push_back(name);
+  }
   fs::remove(s3.scratch_file());
   s3.send(staged);
   try {
     for (const std::string& name : repeated) s3.remove(name);
   } catch (const std::runtime_error& error) {
     // An archive's keys may well lack the right to delete.
-    remark(fmt::format("Warning: {} repeats an earlier batch: {}", batch.folder(), error.what()));
+    remark(fmt::format("Warning: {} repeats an earlier batch: {}", batch->folder, error.what()));
   }
 }
 

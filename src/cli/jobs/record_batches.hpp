@@ -1,5 +1,5 @@
 // A job's planes, boxes and probes in S3. A file there cannot grow, so each batch has a folder of
-// its own, which is named after the steps that it spans.
+// its own, which is named after the steps that it spans and the records that it has.
 #pragma once
 
 #include "cli/jobs/s3_output.hpp"

@@ -116,6 +116,26 @@ std::vector<PlaneSettings> HeldJob::all_planes() const {
 
 StoredDataset HeldJob::open(const DatasetId& id) { return open_dataset(transfer_, id); }
 
+// A restored job may use a dataset's id again.
+Json HeldJob::contents() {
+  std::uint64_t bits = 0;
+  if (save())
+    for (const ShardRecord& shard : manifest(*save()).shards) bits += shard.checksum;
+  return Json::array({held_.at("contents"), bits});
+}
+
+Json HeldJob::description() const {
+  Json description;
+  for (const char* key : {"status", "settings", "all_planes", "archived_probes"})
+    description[key] = held_.at(key);
+  return description;
+}
+
+void HeldJob::describe_as(const Json& description) {
+  for (const auto& [key, value] : description.items()) held_.at(key) = value;
+  settings_ = held_.at("settings").get<Case>();
+}
+
 std::optional<DatasetId> HeldJob::beginning() const {
   return save() ? save() : held_.at("start").get<std::optional<DatasetId>>();
 }

@@ -42,6 +42,13 @@ class HeldJob : public JobResults {
 
   std::string edition() const { return held_.at("edition"); }  // of the case
 
+  // The datasets that are held and the bits of the save, in a few values.
+  Json contents();
+  // All that results tell of the job beyond that. It changes while the job goes on.
+  Json description() const;
+  // Makes the results those of another hold of the same contents, which gave that description.
+  void describe_as(const Json& description);
+
   // These are for a pack. A job begins at its save, or else at its start field.
   std::optional<DatasetId> beginning() const;
   Json leaders_records() const;

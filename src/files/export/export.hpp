@@ -60,7 +60,6 @@ struct ExportOptions {
   std::vector<std::string> variables;  // by default all
   bool single_precision = false;
   hdf5::Storage storage = hdf5::Storage::contiguous;
-  bool fits_parts_of_0_4_0 = false;  // for when those are not in the folder
 
   bool has_all_files() const { return !part || part->number == 1; }
 };

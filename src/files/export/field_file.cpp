@@ -144,7 +144,7 @@ class FieldExport {
     if (!part_) return;
     facts_.insert(facts_.end(), {save.blocks, part_->count});
     // A part must fit those that an earlier release has written of this very field.
-    const bool names_parts = !options.fits_parts_of_0_4_0 && !has_identity(path);
+    const bool names_parts = !has_identity(path);
     if (names_parts) facts_.push_back("named parts");
     parts_.emplace(path, part_->count, fmt::format("step_{}_{:014x}", field_.step, identity()),
                    names_parts);

@@ -73,7 +73,8 @@ std::array<std::string, 2> kept_names(const PackedRows& run) {
 
 bool is_kept_name(const std::string& name) {
   static const std::regex pattern(
-      R"(((spare-)?rows/[0-9a-f]{16}\.rows|(save|records)(-\d+){3}/\d+-[0-9a-f]{16}\.data))");
+      R"(((spare-)?rows/[0-9a-f]{16}\.rows|(save|records)(-\d+){3}/\d+-[0-9a-f]{16}\.data)"
+      R"((\.doubted)?))");
   const std::string whole =
       is_partial_path(name) ? Path(name).replace_extension().replace_extension().string() : name;
   return GenerationName::of_index_or_claim(whole) || std::regex_match(whole, pattern);

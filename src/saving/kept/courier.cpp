@@ -134,7 +134,8 @@ void Courier::write(const Delivery& delivery, const RenewablePlace& kept,
   try {
     read_back(*place, whole, pace());
   } catch (const KeptDamage&) {
-    place->remove(kept_name(whole));  // or the next copy would go by its name and size
+    // Or the next copy would go by its name and size. A removal could arrive after it is mended.
+    place->write_whole(kept_name(whole) + kDoubtMark, {});
     fail("{} does not read back as it was written", kept_name(whole));
   }
 }

@@ -27,6 +27,8 @@ std::string kept_folder(const DatasetId& dataset);
 
 // It has the shard's checksum, so a name stands for one content, whoever writes it.
 std::string kept_name(const Copy& whole);
+// An empty file with this after a shard's name says that the shard once read back wrongly.
+inline constexpr const char* kDoubtMark = ".doubted";
 
 // A reading of it ends by throwing a KeptFault, unless what it gave is that shard. It never gives
 // too much. Valid while `place` is.

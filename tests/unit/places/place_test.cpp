@@ -44,12 +44,6 @@ TEST_F(FolderPlaceTest, AWriteThatFailsAtItsEndChangesNothing) {
   EXPECT_EQ(place->list(), (FileSizes{{"file", 3}}));
 }
 
-TEST_F(FolderPlaceTest, OnlyTheFirstConditionalWriteCounts) {
-  for (const char* contents : {"first", "second"})
-    EXPECT_EQ(text_of(place->write_if_absent("a/file", bytes_of(contents))), "first");
-  EXPECT_EQ(place->list(), (FileSizes{{"a/file", 5}}));
-}
-
 TEST_F(FolderPlaceTest, AnAbsentFolderIsNeitherMadeNorTakenForEmpty) {
   const auto absent = Place::open({folder.path() / "share"});
   EXPECT_THROW(absent->write_whole("a/file", {}), std::system_error);

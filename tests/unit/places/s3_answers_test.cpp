@@ -92,38 +92,46 @@ TEST(S3Answers, AFileWithoutAReceiptCountsIfItReadsBack) {
       ->write_whole("file", bytes_of("data"));
 }
 
+// Of 9 MiB, with those answers to its completion.
+std::vector<Answer> upload_with(const std::vector<Answer>& last) {
+  std::vector<Answer> answers{
+      {"uploads", 200,
+       "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>"},
+      {"partNumber=1"},
+      {"partNumber=2"}};
+  answers.insert(answers.end(), last.begin(), last.end());
+  return answers;
+}
+
+const Answer kCompleted{"POST", 200, "<CompleteMultipartUploadResult/>"};
+
 TEST(S3Answers, AnUploadInPartsEndsOnlyWithItsResult) {
-  const ScriptedServer server(
-      {{"uploads", 200,
-        "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>"},
-       {"partNumber=1"},
-       {"partNumber=2"},
-       {"POST", 200, "<?xml version=\"1.0\"?>   "},
-       {"POST", 200, "<CompleteMultipartUploadResult><Key>"},
-       refusal("POST", 200, "InternalError"),
-       {"POST", 200, "<CompleteMultipartUploadResult/>"}});
+  const ScriptedServer server(upload_with({{"POST", 200, "<?xml version=\"1.0\"?>   "},
+                                           {"POST", 200, "<CompleteMultipartUploadResult><Key>"},
+                                           refusal("POST", 200, "InternalError"),
+                                           kCompleted}));
   server->write_whole("file", Bytes(9 << 20));
 }
 
-TEST(S3Answers, AConditionalWriteThatLosesARaceGivesTheWinners) {
-  const ScriptedServer server({refusal("GET", 404, "NoSuchKey"),
-                               refusal("If-None-Match: *", 409, "ConditionalRequestConflict"),
-                               refusal("If-None-Match: *", 412, "PreconditionFailed"),
-                               {"GET", 206, "theirs"}});
-  EXPECT_EQ(text_of(server->write_if_absent("file", bytes_of("ours"))), "theirs");
+TEST(S3Answers, AnUploadBeginsAgainAfterALostReplyOrAConflict) {
+  for (std::vector<Answer> answers :
+       {upload_with({{"POST", 504}, refusal("POST", 404, "NoSuchUpload"), {"DELETE", 204}}),
+        upload_with({refusal("POST", 409, "OperationAborted"), {"DELETE", 204}})}) {
+    std::ranges::copy(upload_with({kCompleted}), std::back_inserter(answers));
+    ScriptedServer(std::move(answers))->write_whole("file", Bytes(9 << 20));
+  }
 }
 
-TEST(S3Answers, AServerThatKnowsNoConditionsStillTakesAGuardedWrite) {
-  const Answer listing{"prefix=", 200,
-                       "<ListBucketResult><Contents><Key>p/file</Key><Size>1</Size><ETag>&quot;e"
-                       "&quot;</ETag></Contents></ListBucketResult>"};
-  for (const int status : {501, 412}) {
-    Index checks = 0;
-    ScriptedServer({listing, refusal("If-Match: \"e\"", status, "No"), listing, {"PUT"}},
-                   {.before_change = [&] { ++checks; }})
-        ->write_whole("file", bytes_of("data"));
-    EXPECT_EQ(checks, 2);
-  }
+TEST(S3Answers, AnOutageIsWaitedOutIfAskedButARefusalIsNot) {
+  const PlaceOptions patient{.outlasts = [](Seconds, const std::string&) { return true; }};
+  std::vector<Answer> answers(4, refusal("PUT", 503, "ServiceUnavailable"));
+  EXPECT_THROW(
+      ScriptedServer { answers } -> write_whole("file", {}), std::runtime_error);
+  answers.push_back({"PUT"});
+  ScriptedServer(answers, patient)->write_whole("file", {});
+  EXPECT_THROW(
+      ScriptedServer({refusal("PUT", 403, "AccessDenied")}, patient)->write_whole("file", {}),
+      std::runtime_error);
 }
 
 TEST(S3Answers, ADeniedKeyIsMissingIfTheListingLacksIt) {

@@ -224,6 +224,8 @@ class GenerationWriter {
   // cluster nor the place has whole, so that `unpack` can say what it lacks.
   FileSizes write_datasets() {
     if (task_.seconds == 0) trusted_ = before_;  // its last try ran out of time
+    std::erase_if(trusted_,
+                  [&](const auto& file) { return before_.contains(file.first + kDoubtMark); });
     const Index count = std::ssize(task_.items);
     index_.datasets.resize(count);
     const auto write_one = [&](Index number) {
