@@ -97,7 +97,10 @@ TEST(WrongBits, ARowThatChangesInItsWorkerCostsOneReturnToTheSave) {
     Stepping run(pinned(2), 0);
     std::vector<Row>& waiting = run.rank(0).solvers.front().report.rows;
     run.world.run_until(
-        [&] { return !waiting.empty() && waiting.back().step > run.world.seen[run.job].step; }, 60);
+        [&] {
+          return !waiting.empty() && waiting.back().step.value > run.world.seen[run.job].step;
+        },
+        60);
     waiting.back().put_seal();
     change(waiting.back());
     run.expect_an_undisturbed_end();
