@@ -1,8 +1,11 @@
 #include "base/machine.hpp"
 
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -14,6 +17,15 @@
 
 namespace millrace::inline base {
 namespace {
+
+// The same under every path that leads to it, as from inside and outside a container.
+std::string identity_of(const Path& path) {
+  struct stat status {};
+  return ::stat(path.c_str(), &status) == 0 ? fmt::format("{:x}-{:x}", status.st_dev, status.st_ino)
+                                            : "";
+}
+
+Index physical_memory() { return ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE); }
 
 // Both versions of control groups. A file that is absent, or says "max" or -1, sets no limit.
 void apply_limits(const Path& group, Quota& quota) {
@@ -30,8 +42,11 @@ void apply_limits(const Path& group, Quota& quota) {
   limit_cores(share, period);
 
   for (const char* name : {"memory.max", "memory.limit_in_bytes"})
-    if (Index bytes = 0; std::ifstream(group / name) >> bytes)
+    if (Index bytes = 0; std::ifstream(group / name) >> bytes) {
       quota.memory_bytes = std::min(quota.memory_bytes, bytes);
+      const MemoryLimit limit{identity_of(group), bytes};
+      if (std::ranges::count(quota.memory_limits, limit) == 0) quota.memory_limits.push_back(limit);
+    }
 }
 
 }  // namespace
@@ -81,9 +96,19 @@ std::string under_address_space_limit() {
                : "";
 }
 
-Index available_memory() {
-  return std::min<Index>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE),
-                         read_quota().memory_bytes);
+Index available_memory() { return std::min(physical_memory(), read_quota().memory_bytes); }
+
+Surroundings surroundings_of(const Path& folder) {
+  Surroundings found{.network = identity_of("/proc/self/ns/net"),
+                     .memory_limits = {{"", physical_memory()}}};
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> found.kernel;
+  if (struct stat status{}; ::stat(folder.c_str(), &status) == 0)
+    found.file_system = fmt::format("{:x}", status.st_dev);
+  if (struct statfs system{}; ::statfs(folder.c_str(), &system) == 0)
+    found.is_folder_in_memory = system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC;
+  for (const MemoryLimit& limit : read_quota().memory_limits)
+    if (limit.bytes < physical_memory()) found.memory_limits.push_back(limit);
+  return found;
 }
 
 }  // namespace millrace::inline base

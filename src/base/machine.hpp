@@ -1,20 +1,29 @@
-// How much of the machine this process may use.
+// Which machine this process is on, and how much of it the process may use.
 #pragma once
 
 #include <limits>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/file.hpp"
 #include "base/numbers.hpp"
 
 namespace millrace::inline base {
 
+// It holds for the sum of all processes on the machine that name the same `group`.
+struct MemoryLimit {
+  std::string group;  // empty for the machine itself
+  Index bytes = 0;
+  bool operator==(const MemoryLimit&) const = default;
+};
+
 // The least limits of a process's control group and those above it, as a container, a systemd unit
 // or a batch system sets them.
 struct Quota {
   double cores = std::numeric_limits<double>::infinity();
   Index memory_bytes = std::numeric_limits<Index>::max();
+  std::vector<MemoryLimit> memory_limits;  // of each group that has one
 };
 
 // `membership` names the process's groups, and `root` is where groups are mounted.
@@ -34,5 +43,16 @@ std::string under_address_space_limit();
 
 // The machine's memory in bytes, or less if this process has a quota.
 Index available_memory();
+
+// What a process may have in common with others. A name is empty if the system does not tell it.
+struct Surroundings {
+  std::string kernel;       // the same in all containers of a machine, until it boots again
+  std::string network;      // its network namespace, within that kernel
+  std::string file_system;  // of its folder, within that kernel
+  bool is_folder_in_memory = false;
+  std::vector<MemoryLimit> memory_limits;  // the machine's, and any tighter ones
+  bool operator==(const Surroundings&) const = default;
+};
+Surroundings surroundings_of(const Path& folder);
 
 }  // namespace millrace::inline base

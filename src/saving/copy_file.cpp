@@ -18,9 +18,6 @@ constexpr Index kDiskBatchBytes = 1 << 20;
 constexpr Index kStagedBytes = 512 << 10;
 constexpr Index kDirectAlignment = 4096;
 
-// Logs, and on a small cluster etcd, share the disk. Saves leave them this much, or 2% if less.
-Index reserve_of(Index capacity) { return std::min<Index>(256 << 20, capacity / 50); }
-
 File open_copy(const Path& path, const Copy& copy) {
   try {
     return {path, O_RDONLY};
@@ -30,21 +27,6 @@ File open_copy(const Path& path, const Copy& copy) {
     if (!is_fault_of_disk(error.code())) throw;
     fail<BadCopy>("{} cannot be opened: {}", copy.name(), error.code().message());
   }
-}
-
-// What must be free before `bytes` more are taken.
-std::uintmax_t room_for(Index bytes, const std::filesystem::space_info& space) {
-  return bytes + reserve_of(static_cast<Index>(space.capacity));
-}
-
-bool has_room(const Path& folder, Index bytes) {
-  const std::filesystem::space_info space = std::filesystem::space(folder);
-  return space.available >= room_for(bytes, space);
-}
-
-// False only if the disk is full: a file system that cannot reserve room works without.
-bool reserve(const File& file, Index bytes) {
-  return ::fallocate(file.descriptor(), 0, 0, bytes) == 0 || (errno != ENOSPC && errno != EDQUOT);
 }
 
 bool has_lost_its_name(const File& file) {
@@ -69,7 +51,6 @@ Path unsynced_path(const Path& folder, const Copy& copy) {
   return folder / (copy.name() + ".unsynced");
 }
 Path incoming_folder(const Path& folder) { return folder / "incoming"; }
-Path spare_path(const Path& folder) { return folder / "spare"; }
 
 bool may_exist(const Path& path) {
   std::error_code error;
@@ -92,62 +73,64 @@ Listing list_copies(const Path& folder, const DatasetId& dataset) {
   return listing;
 }
 
-Index room_for_copies(Index free, Index capacity) {
-  return std::max<Index>(free - reserve_of(capacity), 0);
-}
-
-File create_copy_file(const Path& folder, const Path& path, const Copy& copy) {
-  std::filesystem::create_directory(path.parent_path());
-  std::filesystem::space_info space = std::filesystem::space(folder);
-  const std::uintmax_t needed = room_for(copy.file_bytes(), space);
-  if (space.available < needed && std::filesystem::remove(spare_path(folder)))
-    space = std::filesystem::space(folder);
-  if (space.available < needed)
-    fail("the disk is full: {} needs {} MB to be free, and {} MB are", copy.name(),
-         needed / 1'000'000 + 1, space.available / 1'000'000);
-
-  File file(path, O_WRONLY | O_CREAT | O_EXCL);
-  if (!reserve(file, copy.file_bytes())) {
+File create_copy_file(const Path& folder, const Path& path, const Copy& copy, WriteClass purpose) {
+  std::optional<File> file;
+  take_room(folder, copy.file_bytes(), purpose, copy.name(), [&] {
+    std::filesystem::create_directory(path.parent_path());
+    if (allocate(file.emplace(path, O_WRONLY | O_CREAT | O_EXCL), copy.file_bytes())) return true;
+    file.reset();
     ::unlink(path.c_str());
-    fail("the disk is full: there is no room for {}", copy.name());
-  }
-  return file;
+    return false;
+  });
+  return std::move(file.value());
 }
 
 bool can_write(const Path& folder, Index bytes, std::string_view name) {
   const Path path = incoming_folder(folder) / name;
   bool succeeded = true;
   try {
-    const Copy copy{.shard_bytes = bytes};
-    File file = create_copy_file(folder, path, copy);
+    const Copy copy{.shard = {{"trial"}}, .shard_bytes = bytes};
+    File file = create_copy_file(folder, path, copy, WriteClass::save);
     file.write_at(0, Bytes(std::min(copy.file_bytes(), kDiskBatchBytes)));
     file.sync();
   } catch (const std::runtime_error&) {
     succeeded = false;
   }
-  ::unlink(path.c_str());
+  remove_for_floor(folder, path);
   return succeeded;
 }
 
-File create_shard_file(const Path& folder, const Copy& copy) {
+namespace {
+
+// Nothing if there is no spare, or no room for it to grow.
+std::optional<File> take_spare(const Path& folder, const Path& path, const Copy& copy) {
+  std::error_code full;  // then the rename fails
+  std::filesystem::create_directory(path.parent_path(), full);
+  if (::rename(spare_path(folder).c_str(), path.c_str()) != 0) return std::nullopt;
+  try {
+    File file(path, O_WRONLY);
+    if (const Index growth = copy.file_bytes() - file.size(); growth > 0)
+      take_room(folder, growth, WriteClass::save, copy.name(),
+                [&] { return allocate(file, copy.file_bytes()); });
+    if (::ftruncate(file.descriptor(), copy.file_bytes()) == 0) return file;
+  } catch (const NoRoom&) {  // NOLINT(bugprone-empty-catch): a new file names the whole need
+  }
+  ::unlink(path.c_str());
+  return std::nullopt;
+}
+
+}  // namespace
+
+File create_shard_file(const Path& folder, const Copy& copy, WriteClass purpose) {
   const Path path = unsynced_path(folder, copy);
   ::unlink(path.c_str());  // each try of a rebuild has the same name for it
-  if (copy.is_bulk() && copy.shard.dataset.kind == DatasetKind::save) {
-    std::filesystem::create_directory(path.parent_path());
-    if (::rename(spare_path(folder).c_str(), path.c_str()) == 0) {
-      File file(path, O_WRONLY);
-      const Index growth = copy.file_bytes() - file.size();
-      if ((growth <= 0 || (has_room(folder, growth) && reserve(file, copy.file_bytes()))) &&
-          ::ftruncate(file.descriptor(), copy.file_bytes()) == 0)
-        return file;
-      ::unlink(path.c_str());
-    }
-  }
-  return create_copy_file(folder, path, copy);
+  if (copy.is_bulk() && copy.shard.dataset.kind == DatasetKind::save && purpose == WriteClass::save)
+    if (std::optional<File> spare = take_spare(folder, path, copy)) return std::move(*spare);
+  return create_copy_file(folder, path, copy, purpose);
 }
 
 bool create_spare(const Path& folder, Index bytes) {
-  if (!has_room(folder, bytes)) return false;
+  if (room_for_copies(folder) < bytes) return false;
   std::filesystem::create_directory(incoming_folder(folder));
   const File file(incoming_folder(folder) / "spare", O_WRONLY | O_CREAT | O_TRUNC);
   if (::fallocate(file.descriptor(), 0, 0, bytes) == 0 &&
@@ -258,20 +241,25 @@ Verified verify_on_disk(const Path& folder, const Copy& copy,
   return {reader.copy(), reader.verify(on_progress)};
 }
 
-CopyWriter::CopyWriter(Path folder, const Copy& copy)
+CopyWriter::CopyWriter(Path folder, const Copy& copy, WriteClass purpose)
     : folder_(std::move(folder)),
       copy_(copy),
       capacity_(std::min(kStagedBytes, copy.file_bytes())),
       staging_(static_cast<std::uint8_t*>(std::aligned_alloc(kDirectAlignment, capacity_)),
                &std::free),
-      file_(create_copy_file(folder_, incoming_folder(folder_) / to_hex(random_bytes(8)), copy)) {
+      file_(create_copy_file(folder_, incoming_folder(folder_) / to_hex(random_bytes(8)), copy,
+                             purpose)) {
   if (!staging_) throw std::bad_alloc();
   // A file system that refuses this works as well, only through its cache.
   if (copy.file_bytes() > capacity_) ::fcntl(file_.descriptor(), F_SETFL, O_DIRECT);
   append(copy.header());
 }
 
-CopyWriter::~CopyWriter() { ::unlink(file_.path().c_str()); }
+// An open file keeps its room.
+CopyWriter::~CopyWriter() {
+  const Path path = File(std::move(file_)).path();
+  if (may_exist(path)) remove_for_floor(folder_, path);
+}
 
 void CopyWriter::append(ByteView chunks) {
   while (!chunks.empty()) {

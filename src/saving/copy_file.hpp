@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "saving/copy.hpp"
+#include "saving/floor.hpp"
 
 namespace millrace::inline saving {
 
@@ -33,27 +34,21 @@ bool is_fault_of_disk(const std::error_code& error);
 Path final_path(const Path& folder, const Copy& copy);
 Path unsynced_path(const Path& folder, const Copy& copy);  // where a solver leaves its shard
 Path incoming_folder(const Path& folder);
-// The file that the next save's shard overwrites: a dead save's, or one made for the purpose. Its
-// pages are already in the cache, and on a virtual machine new ones can take ten times as long.
-Path spare_path(const Path& folder);
 
 // False only if the disk says that there is no such file.
 bool may_exist(const Path& path);
 // The copies that have their final names. Leaves out what the disk cannot tell.
 Listing list_copies(const Path& folder, const DatasetId& dataset);
 
-// How much of a disk's `free` bytes copies may take.
-Index room_for_copies(Index free, Index capacity);
-
-// Creates the file with room for the whole copy, or throws if that would fill the disk.
-File create_copy_file(const Path& folder, const Path& path, const Copy& copy);
+// Creates the file with room for the whole copy, or throws NoRoom.
+File create_copy_file(const Path& folder, const Path& path, const Copy& copy, WriteClass purpose);
 
 // Tries the disk with a file of this size, and removes it. Trials side by side need their own
 // names.
 bool can_write(const Path& folder, Index bytes, std::string_view name = "trial");
 
 // Opens `unsynced_path`, likewise. It may hold the bytes of another copy.
-File create_shard_file(const Path& folder, const Copy& copy);
+File create_shard_file(const Path& folder, const Copy& copy, WriteClass purpose);
 
 // Makes a spare that reads as zeros, unless that would fill the disk. Returns whether it did.
 bool create_spare(const Path& folder, Index bytes);
@@ -114,7 +109,7 @@ Verified verify_on_disk(const Path& folder, const Copy& copy,
 // throttle the solver's next one. Unless it is finished, it leaves nothing behind.
 class CopyWriter {
  public:
-  CopyWriter(Path folder, const Copy& copy);
+  CopyWriter(Path folder, const Copy& copy, WriteClass purpose);
   CopyWriter(const CopyWriter&) = delete;
   CopyWriter& operator=(const CopyWriter&) = delete;
   ~CopyWriter();

@@ -8,6 +8,8 @@
 
 namespace millrace::inline saving {
 
+MILLRACE_JSON_ENUM(WriteClass, {WriteClass::save, "save"}, {WriteClass::rescue, "rescue"},
+                   {WriteClass::other, "other"})
 MILLRACE_JSON_ENUM(DatasetKind, {DatasetKind::save, "save"}, {DatasetKind::records, "records"},
                    {DatasetKind::upload, "upload"})
 

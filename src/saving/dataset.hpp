@@ -25,6 +25,16 @@ using JobId = std::string;
 
 enum class DatasetKind { save, records, upload };
 
+// Why a copy is written, which decides whether it may take a disk's *floor*: the room that is held
+// for the next saves of running jobs. A rescue is of a shard that one more loss would destroy.
+enum class WriteClass { save, rescue, other };
+
+// In bytes.
+struct Floor {
+  Index asked = 0;  // as of the last try to allocate it
+  Index held = 0;
+};
+
 // Never reused.
 struct DatasetId {
   JobId job;  // for an upload, the upload's own id
@@ -140,6 +150,7 @@ struct LostCopy {
 };
 
 MILLRACE_HAS_JSON(DatasetKind);
+MILLRACE_HAS_JSON(WriteClass);
 MILLRACE_HAS_JSON(DatasetId);
 MILLRACE_HAS_JSON(ShardId);
 MILLRACE_HAS_JSON(Placement);

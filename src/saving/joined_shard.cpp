@@ -64,7 +64,8 @@ void write_joined_shard(const Home& home, const ProtectTask& task,
   if (task.record.checksum != 0 && result.record.checksum != task.record.checksum)
     fail<Unreadable>("{} has other records for those steps", task.parts.front().dataset.text());
   if (!may_exist(final_path(home.folder, Copy::whole(task.dataset, result.record))))
-    write_shard(home.folder, task.dataset, task.record, payload, result.record.checksum);
+    write_shard(home.folder, task.dataset, task.record, payload, result.record.checksum,
+                task.purpose);
 }
 
 Bytes keep_manifest(const Home& home, const ProtectTask& task) {

@@ -177,12 +177,14 @@ void Keeper::remove(const DatasetId& dataset) { state_->store.remove(dataset); }
 void Keeper::discard(const Listing& copies) { state_->store.discard(copies); }
 void Keeper::note_failed_write(Index bytes) { state_->store.note_failed_write(bytes); }
 bool Keeper::is_unwritable() const { return state_->store.is_unwritable(); }
+void Keeper::hold_floor(Index bytes) { state_->store.hold_floor(bytes); }
+Floor Keeper::floor() const { return state_->store.floor(); }
 Index Keeper::free_bytes() const { return state_->store.free_bytes(); }
 Index Keeper::total_bytes() const { return state_->store.total_bytes(); }
 std::optional<Index> Keeper::stored_bytes() const { return state_->store.stored_bytes(); }
 
-MILLRACE_JSON(ProtectTask, dataset, record, source, directory, only_checks, parts)
+MILLRACE_JSON(ProtectTask, dataset, record, source, directory, only_checks, parts, purpose)
 MILLRACE_JSON(ProtectResult, dataset, record, error, culprit, slowest, seconds, damage, sound,
-              failed, has_slipped, unverified)
+              failed, has_slipped, unverified, full)
 
 }  // namespace millrace::inline saving

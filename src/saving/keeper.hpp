@@ -39,6 +39,7 @@ struct ProtectTask {
   // If set, the task concerns no shard, but the dataset's manifest on this node's own disk. It
   // stores these bytes as that, or with `only_checks` reads it.
   std::optional<Bytes> manifest;
+  WriteClass purpose = WriteClass::other;
 };
 
 struct ProtectResult {
@@ -56,6 +57,7 @@ struct ProtectResult {
   Bytes manifest;                // that the task was to read; empty if the disk has none
   // Their fragments are as they were stored. Too few copies were at hand to tell if they are right.
   std::vector<NodeName> unverified;
+  std::vector<NodeName> full;  // those of `failed` that had no room for a copy of this purpose
 };
 
 // What the job on this machine needs of its link and core. Tasks on large shards make way for it.
@@ -88,6 +90,9 @@ class Keeper {
   // copy meets no page faults. 0 means that none is coming.
   void expect_shard(Index bytes);
 
+  // Has so many bytes held for saves from now on, in the background.
+  void hold_floor(Index bytes);
+
   // Every dataset that has a shard or fragment here, whole or not.
   std::vector<DatasetId> inventory() const;
 
@@ -115,7 +120,8 @@ class Keeper {
   bool is_unwritable() const;
 
   // As last measured.
-  Index free_bytes() const;
+  Floor floor() const;
+  Index free_bytes() const;  // with those that it holds for saves
   Index total_bytes() const;
   std::optional<Index> stored_bytes() const;  // in its datasets; nothing until they are counted
 

@@ -13,10 +13,6 @@
 namespace millrace::inline saving {
 namespace {
 
-// To survive the loss of a rack, the other nodes must hold a copy of all that is in it. Beyond
-// this many of its nodes for each of them, their disks and links would stop every save.
-constexpr Index kMostLopsided = 16;
-
 // A wide code's holders are the best spread among this many more nodes. That evens out racks which
 // lack a few machines, and no node holds over a fifth more than its share for it.
 constexpr Index kSpareCandidates = 4;

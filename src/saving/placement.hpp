@@ -23,6 +23,9 @@ inline constexpr Code kNarrowCode{8, 2};  // or fewer data fragments, where ther
 // adding to it. It serves in a large cluster that has too few nodes at hand for the wide code.
 inline constexpr Code kWidenedCode{kNarrowCode.data, kWideCode.parity};
 inline constexpr Index kNodesForWideCode = 24;  // a cluster of so many is *large*
+// To survive the loss of a rack, the other nodes must hold a copy of all that is in it. Beyond
+// this many of its nodes for each of them, their disks and links would stop every save.
+inline constexpr Index kMostLopsided = 16;
 
 struct StorageNode {
   NodeName name;

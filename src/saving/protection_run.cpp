@@ -39,6 +39,7 @@ struct Party {
   std::optional<BlockingLink> link;  // while it wants chunks, or has yet to say that they are safe
   bool is_sound = false;
   bool is_busy = false;  // it is to be called again
+  bool is_full = false;
   Index hang_ups = 0;
   Index chunks = 0;                     // in the format that it has or takes, once it has answered
   std::optional<std::uint64_t> digest;  // of the copy that it had, if that passed its own check
@@ -224,7 +225,7 @@ class ProtectionRun {
   // open, so the next try gets a new file with its bytes. That try checks them.
   void write_again(const CopyReader& shard, const Path& unsynced) {
     if (may_exist(unsynced) || may_exist(final_path(home_.folder, whole_))) return;
-    File file = create_copy_file(home_.folder, unsynced, whole_);
+    File file = create_copy_file(home_.folder, unsynced, whole_, task_.purpose);
     Bytes buffer(kChunksInFrame * kChunkBytes);
     for (Index first = 0; first < whole_.chunks(); first += kChunksInFrame) {
       const Chunks chunks =
@@ -274,7 +275,7 @@ class ProtectionRun {
   }
 
   void rebuild_own_copy() {
-    CopyWriter writer(home_.folder, whole_);
+    CopyWriter writer(home_.folder, whole_, task_.purpose);
     std::uint64_t sum = 0;
     with_fetched_shard(task_.source.value_or(placement_), [&](const Read& read) {
       const Index most = std::min(ShardFetcher::kBatchChunks, whole_.chunks());
@@ -350,7 +351,8 @@ class ProtectionRun {
                                           .is_committed = is_expected(holder.node, holder.copy),
                                           .only_checks = task_.only_checks,
                                           .is_known_bad = is_known_bad || holder.chunks > 0,
-                                          .can_call_again = true});
+                                          .can_call_again = true,
+                                          .purpose = task_.purpose});
       });
     };
     // On a large network, a link that has lain idle can take seconds to wake, so calls go side by
@@ -385,6 +387,7 @@ class ProtectionRun {
       holder.digest = reply.digest;
     } catch (const StorageRefusal& refusal) {
       take_damage(refusal.reply);
+      holder.is_full = refusal.reply.is_full;
       throw;
     }
     if (holder.is_sound || holder.is_busy) holder.link.reset();
@@ -502,6 +505,7 @@ class ProtectionRun {
       if (party.is_sound) result_.sound.push_back(party.node);
       if (party.error.empty()) return;
       result_.failed.push_back(party.node);
+      if (party.is_full) result_.full.push_back(party.node);
       if (!result_.error.empty()) return;
       result_.culprit = party.node;
       result_.error = fmt::format("cannot {} a copy on {}: {}",
@@ -557,11 +561,13 @@ ProtectResult run_protection(const Home& home, const ProtectTask& task, const st
     result.error = fmt::format("cannot store a copy on {}: {}", home.name, error.what());
     result.culprit = home.name;
     result.failed = {home.name};
+    if (dynamic_cast<const NoRoom*>(&error) != nullptr) result.full = {home.name};
   }
   if (stop.stop_requested() && !result.error.empty()) {
     result.error = "the task was cancelled";
     result.culprit.clear();
     result.failed.clear();
+    result.full.clear();
   }
   result.seconds = monotonic_seconds() - start - paused;
   return result;

@@ -13,7 +13,8 @@ std::uint64_t shard_checksum(const ShardId& id, Index bytes, const Payload& payl
 
 // As the write_shard of keeper.hpp, for a `record` that lacks only its checksum.
 ShardRecord write_shard(const Path& folder, const DatasetId& dataset, ShardRecord record,
-                        const Payload& payload, std::optional<std::uint64_t> expected);
+                        const Payload& payload, std::optional<std::uint64_t> expected,
+                        WriteClass purpose);
 
 // Returns once the whole copy is durable on its owner.
 void send_shard(const Copy& copy, const Payload& payload, const NodeName& owner,

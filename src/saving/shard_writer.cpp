@@ -109,14 +109,16 @@ ShardRecord describe(Rank rank, std::span<const NamedArray> arrays) {
 
 ShardRecord write_shard(const Path& folder, const ShardId& id, std::span<const NamedArray> arrays,
                         std::optional<std::uint64_t> expected) {
-  return write_shard(folder, id.dataset, describe(id.rank, arrays), payload_of(arrays), expected);
+  return write_shard(folder, id.dataset, describe(id.rank, arrays), payload_of(arrays), expected,
+                     WriteClass::save);
 }
 
 ShardRecord write_shard(const Path& folder, const DatasetId& dataset, ShardRecord record,
-                        const Payload& payload, std::optional<std::uint64_t> expected) {
+                        const Payload& payload, std::optional<std::uint64_t> expected,
+                        WriteClass purpose) {
   const Copy copy = Copy::whole(dataset, record);
   const double start = monotonic_seconds();
-  File file = create_shard_file(folder, copy);
+  File file = create_shard_file(folder, copy, purpose);
   try {
     // A bit that flips between its copy and its seal would be sealed as sound.
     BitSum<float> copied = 0, sealed = 0;

@@ -13,11 +13,11 @@ MILLRACE_JSON_ENUM(StorageVerb, {StorageVerb::read, "read"}, {StorageVerb::store
                    {StorageVerb::protect, "protect"}, {StorageVerb::deliver, "deliver"},
                    {StorageVerb::rekey, "rekey"})
 MILLRACE_JSON(StorageRequest, verb, copy, runs, task, addressee, is_committed, only_checks,
-              is_known_bad, can_call_again, ring, delivery)
+              is_known_bad, can_call_again, ring, delivery, purpose)
 MILLRACE_JSON_ENUM(StorageOutcome, {StorageOutcome::working, "working"},
                    {StorageOutcome::ready, "ready"}, {StorageOutcome::busy, "busy"},
                    {StorageOutcome::done, "done"}, {StorageOutcome::failed, "failed"})
-MILLRACE_JSON(StorageReply, outcome, error, damage, missing, failed, lists_sums, digest)
+MILLRACE_JSON(StorageReply, outcome, error, damage, missing, failed, lists_sums, digest, is_full)
 
 namespace {
 

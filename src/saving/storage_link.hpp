@@ -49,6 +49,7 @@ struct StorageRequest {
 
   std::optional<Delivery> delivery;
   std::optional<KeyRing> ring;
+  WriteClass purpose = WriteClass::other;  // for `store`; a client has no say
 };
 
 enum class StorageOutcome { working, ready, busy, done, failed };
@@ -63,6 +64,7 @@ struct StorageReply {
   // For `store`.
   bool lists_sums = false;              // true of the copy that it has, or that it is `ready` for
   std::optional<std::uint64_t> digest;  // of the sound copy that it has
+  bool is_full = false;                 // it has no room for a copy of that purpose
 };
 
 // The keeper answered `failed`.

@@ -129,10 +129,13 @@ class Conversation {
       if (request.only_checks) throw BadCopy(reply.damage);
       keep_other_contents(copy);
       store_.note(copy.shard.dataset);
-      write(copy, [&] { writer.emplace(store_.folder(), copy); });
+      write(copy, [&] {
+        writer.emplace(store_.folder(), copy, is_client() ? WriteClass::other : request.purpose);
+      });
     } catch (const std::runtime_error& error) {
       reply.outcome = StorageOutcome::failed;
       reply.error = error.what();
+      reply.is_full = dynamic_cast<const NoRoom*>(&error) != nullptr;
     }
     send(link_, reply);
     if (!writer) return;
@@ -192,6 +195,8 @@ class Conversation {
   void write(const Copy& copy, const std::function<void()>& action) {
     try {
       action();
+    } catch (const NoRoomAboveFloor&) {
+      throw;
     } catch (const std::runtime_error&) {
       if (!stop_.stop_requested()) store_.note_failed_write(copy.chunks() * kPayloadBytes);
       throw;

@@ -55,6 +55,7 @@ Store::Store(Path folder, const ClusterKey& key) : folder_(std::move(folder)) {
   create_folders(folder_);
   std::filesystem::remove_all(incoming_folder(folder_));
   std::filesystem::remove(spare_path(folder_));
+  std::filesystem::remove(floor_path(folder_));
   survey();
   claim_disk(key);
   if (held_.empty()) stored_bytes_ = 0;
@@ -120,6 +121,16 @@ void Store::expect_shard(Index bytes) {
   const std::lock_guard lock(mutex_);
   expected_bytes_ = bytes > kLargestLightShard ? bytes : 0;
   expected_since_ = monotonic_seconds();
+}
+
+void Store::hold_floor(Index bytes) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(floor_bytes_, bytes) != bytes) wake_.notify_one();
+}
+
+Floor Store::floor() const {
+  const std::lock_guard lock(mutex_);
+  return floor_;
 }
 
 void Store::note_failed_write(Index bytes) {
@@ -198,7 +209,7 @@ void Store::delete_discarded() {
   for (const auto& [shard, kind] : discarded) {
     const Copy copy{
         .shard = shard, .data_fragments = kind.data_fragments, .fragment = kind.fragment};
-    std::filesystem::remove(final_path(folder_, copy), ignored);
+    remove_for_floor(folder_, final_path(folder_, copy));
     watch_.note_deleted(copy);
     std::filesystem::remove(folder_ / shard.dataset.text(), ignored);
   }
@@ -207,12 +218,15 @@ void Store::delete_discarded() {
 void Store::keep_house(const std::stop_token& stop) {
   double last_survey = monotonic_seconds();
   double last_look = last_survey;
+  Index tried_floor = 0;
   for (bool is_last = false; !is_last;) {
     std::set<DatasetId> doomed;
     {
       std::unique_lock lock(mutex_);
-      wake_.wait_for(lock, stop, kMeasureInterval,
-                     [&] { return !to_delete_.empty() || !discarded_.empty(); });
+      wake_.wait_for(lock, stop, kMeasureInterval, [&] {
+        return !to_delete_.empty() || !discarded_.empty() || floor_bytes_ != tried_floor;
+      });
+      tried_floor = floor_bytes_;
       is_last = stop.stop_requested();
       doomed.swap(to_delete_);
       std::erase_if(dead_, [now = monotonic_seconds()](const auto& dead) {
@@ -223,7 +237,7 @@ void Store::keep_house(const std::stop_token& stop) {
       std::error_code ignored;  // the next survey finds whatever is left
       for (const DatasetId& dataset : doomed) {
         recycle(dataset);
-        std::filesystem::remove_all(folder_ / dataset.text(), ignored);
+        remove_for_floor(folder_, folder_ / dataset.text());
       }
       delete_discarded();
       make_listings();
@@ -237,13 +251,13 @@ void Store::keep_house(const std::stop_token& stop) {
         last_survey = monotonic_seconds();
         survey();
       }
+      tend_floor(is_last);
       try_writing();
       prepare_spare();
       if (spare_until_ > 0 && (is_last || monotonic_seconds() > spare_until_)) {
         std::filesystem::remove(spare_path(folder_), ignored);
         spare_until_ = 0;
       }
-      measure();
       if (!is_last) count_stored(surveys);
     } catch (const std::exception& error) {
       spdlog::warn("cannot look after {}: {}", folder_.string(), error.what());
@@ -329,11 +343,19 @@ bool Store::is_out_of_order() const {
   return is_dead_ || monotonic_seconds() - surveying_since_ > kLongestSurvey.count();
 }
 
+void Store::tend_floor(bool is_last) {
+  std::unique_lock lock(mutex_);
+  const Index asked = is_last ? 0 : floor_bytes_;
+  lock.unlock();
+  const Index held = saving::hold_floor(folder_, asked);
+  measure();
+  lock.lock();
+  floor_ = {asked, held};
+}
+
 void Store::measure() {
   const std::filesystem::space_info space = std::filesystem::space(folder_);
-  std::error_code no_spare;
-  const std::uintmax_t spare = std::filesystem::file_size(spare_path(folder_), no_spare);
-  free_bytes_ = static_cast<Index>(space.available + (no_spare ? 0 : spare));
+  free_bytes_ = static_cast<Index>(space.available) + bytes_set_aside(folder_);
   total_bytes_ = static_cast<Index>(space.capacity);
 }
 

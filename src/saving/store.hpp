@@ -52,6 +52,8 @@ class Store {
   // no shard is coming.
   void expect_shard(Index bytes);
   // As in Keeper.
+  void hold_floor(Index bytes);
+  Floor floor() const;
   void note_failed_write(Index bytes);
   bool is_unwritable() const;
   std::vector<DatasetId> inventory() const;
@@ -72,6 +74,7 @@ class Store {
   void survey();
   bool is_out_of_order() const;
   void make_listings();
+  void tend_floor(bool is_last);
   void measure();
   void try_writing();
   void count_stored(bool has_surveyed);
@@ -101,6 +104,8 @@ class Store {
   std::optional<Index> stored_bytes_;
   std::optional<Index> failed_bytes_;  // until a trial succeeds
   double failed_at_ = 0;
+  Index floor_bytes_ = 0;
+  Floor floor_;
 
   // The housekeeper's.
   StoredBytes stored_{folder_};

@@ -86,7 +86,8 @@ void take_lease(Cluster& cluster, Worker& worker, const Lease& lease) {
                    {.free_disk_bytes = lease.free_disk_bytes,
                     .stored_disk_bytes = lease.stored_disk_bytes,
                     .is_unwritable = worker.is_unwritable,
-                    .is_hung = worker.is_hung});
+                    .is_hung = worker.is_hung,
+                    .floor = lease.floor});
   note_use(cluster, worker);
   Job* const job = job_of(cluster, worker);
   if (job == nullptr || worker.running != worker.claim->id) return;

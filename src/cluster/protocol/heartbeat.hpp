@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/machine.hpp"
 #include "cluster/protocol/attempt.hpp"
 #include "cluster/protocol/receipts.hpp"
 #include "cluster/protocol/testimony.hpp"
@@ -40,6 +41,7 @@ struct WorkerInfo {
   Index disk_bytes = 0;
   Index assignment_version = 1;
   bool is_ephemeral = false;  // it loses its disk when it stops
+  Surroundings surroundings;
   bool operator==(const WorkerInfo&) const = default;
 };
 
@@ -74,8 +76,8 @@ inline constexpr double kRightsLeaseSeconds = 12;
 // Every Common::heartbeat_seconds, and sooner when there is news.
 struct Heartbeat {
   WorkerInfo info;
-  Index term = 0;  // of the newest leader that the worker has obeyed
-  Index free_disk_bytes = 0;
+  Index term = 0;                    // of the newest leader that the worker has obeyed
+  Index free_disk_bytes = 0;         // with those of its floor
   bool leaving = false;              // has been told to end, and stays only for jobs to save
   std::vector<AttemptReport> ranks;  // all of one attempt
   double sound_pace = 0;  // at a fixed task, when it started, for each second of processor time
@@ -92,6 +94,7 @@ struct Heartbeat {
   std::vector<LostCopy> losses;   // until Orders::settled_losses names them
   Index era = 0;                  // of clients' rights; the latest that it has been told
   Receipts receipts;              // only in a search
+  Floor floor;
 };
 
 struct Duty {
@@ -117,6 +120,7 @@ struct Errands {
   bool hurries = false;      // its repairs rescue copies, so they make no way for the steps
   Receipts receipts;         // for those of the dead that were archived
   std::vector<Listing> leftovers;  // copies to delete, and to report as losses
+  Index floor_bytes = 0;           // that the next saves of running jobs will put on its disk
 };
 
 // As a worker derives them, when a heartbeat is answered and when they change. It ignores an era,

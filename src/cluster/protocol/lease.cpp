@@ -26,7 +26,7 @@ void RankFigures::apply_to(SolverStatus& status) const {
 }
 
 Lease lease_of(const Heartbeat& heartbeat) {
-  Lease lease{heartbeat.free_disk_bytes, heartbeat.stored_disk_bytes};
+  Lease lease{heartbeat.free_disk_bytes, heartbeat.stored_disk_bytes, {}, heartbeat.floor};
   for (const AttemptReport& report : heartbeat.ranks) {
     const SolverStatus& status = report.status;
     RankFigures& figures = lease.ranks.emplace_back(RankFigures{
@@ -43,7 +43,7 @@ std::optional<std::uint64_t> steady_state_of(const Heartbeat& heartbeat) {
       !std::ranges::all_of(heartbeat.ranks, is_quiet))
     return std::nullopt;
   Heartbeat steady = heartbeat;
-  steady.free_disk_bytes = 0;
+  steady.free_disk_bytes = steady.floor.held = 0;
   steady.stored_disk_bytes.reset();
   steady.inventory.reset();
   steady.testimony.reset();  // within a term, it only repeats what the leader has said

@@ -23,6 +23,7 @@ struct Lease {
   Index free_disk_bytes = 0;
   std::optional<Index> stored_disk_bytes;
   std::vector<RankFigures> ranks;
+  Floor floor;
 };
 
 Lease lease_of(const Heartbeat& heartbeat);

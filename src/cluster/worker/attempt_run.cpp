@@ -97,6 +97,11 @@ void AttemptRun::tend() {
     if (solver_) solver_->direct(directive_);
   }
   if (solver_) solver_->pass_on_key();
+  // Free space need not show that, as under a quota, and the leader must not send it another rank.
+  if (const Floor floor = parts_.keeper.floor(); status_.phase == SolverPhase::starting &&
+                                                 floor.held < shard_bytes_ &&
+                                                 floor.asked >= shard_bytes_)
+    parts_.keeper.note_failed_write(shard_bytes_);
   retry_failures();
   if (status_.phase == SolverPhase::stepping && shard_bytes_ > kLargestLightShard)
     paths_.tend(placement_, directory_, monotonic_seconds());
@@ -196,7 +201,10 @@ void AttemptRun::protect(const DatasetId& dataset, Shard& shard) {
     parts_.has_news = true;
     if (!result.error.empty()) spdlog::warn("{}: {}", result.dataset.text(), result.error);
   };
-  parts_.keeper.protect({.dataset = dataset, .record = shard.record, .directory = directory_},
+  parts_.keeper.protect({.dataset = dataset,
+                         .record = shard.record,
+                         .directory = directory_,
+                         .purpose = WriteClass::save},
                         [&inbox = parts_.inbox, record](ProtectResult result) {
                           inbox.post([record, result = std::move(result)] { record(result); });
                         });

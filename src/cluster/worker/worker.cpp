@@ -49,6 +49,7 @@ class Worker {
       inbox_.run(Seconds(std::min({line_.delay(has_news_), line_.rest(), kLongestWaitSeconds})));
       line_.tend();
       ranks_.tend();
+      if (keeper_.floor().asked != told_floor_ && awaits_floor()) has_news_ = true;
       keeper_.make_way_for(hurries_ || is_doomed() ? Foreground{} : ranks_.foreground());
       if (line_.delay(has_news_) <= 0) line_.send(heartbeat());
     }
@@ -89,6 +90,7 @@ class Worker {
         ranks_({{}, info_.name, storage_, key_, options.threads, info_.mesh},
                {inbox_, network_, keeper_, port_, has_news_}) {
     info_.is_ephemeral = options.is_ephemeral;
+    info_.surroundings = surroundings_of(storage_);
     info_.disk_id = keeper_.disk_id();
     info_.disk_bytes = keeper_.total_bytes();
     spdlog::info("worker {} of build {} is at {}", info_.name, info_.build, info_.storage.text());
@@ -121,6 +123,13 @@ class Worker {
            line_.seconds_without_quorum() > kQuorumPatienceSeconds;
   }
 
+  // The leader lets a rank begin once it hears that the floor is held.
+  bool awaits_floor() const {
+    return std::ranges::any_of(ranks_.reports(), [](const AttemptReport& report) {
+      return report.status.phase == SolverPhase::starting;
+    });
+  }
+
   bool is_doomed() const { return info_.is_ephemeral && leaving_since_; }
 
   // Nothing is gained by going before the notice runs out, so this has no limit of time.
@@ -131,6 +140,7 @@ class Worker {
 
   void obey(const Orders& orders, bool fresh) {
     if (fresh) has_news_ = true;
+    keeper_.hold_floor(orders.floor_bytes);
     ranks_.obey(orders);
     stays_for_saves_ = orders.stays_for_saves;
     is_released_ = orders.is_released;
@@ -175,6 +185,8 @@ class Worker {
                    .free_disk_bytes = keeper_.free_bytes(),
                    .leaving = leaving_since_.has_value()};
     beat.era = era_;
+    beat.floor = keeper_.floor();
+    told_floor_ = beat.floor.asked;
     beat.stored_disk_bytes = keeper_.stored_bytes();
     if (disk_probe_.take_failure()) keeper_.note_failed_write(1);
     beat.is_hung = disk_probe_.is_hung();
@@ -217,6 +229,7 @@ class Worker {
   bool hurries_ = false;
   double ordered_at_ = 0;
   Index era_ = 0;
+  Index told_floor_ = 0;
   Repairs repairs_;
   bool has_news_ = false;
 };

@@ -152,8 +152,9 @@ StorageReply Courier::fetch(const Delivery& delivery, const RenewablePlace& kept
   const auto place = kept.open(home_.key, {stop, kPlacePatience});
   ProtectTask shard = delivery.shard;
   store_.note(shard.dataset);
-  shard.record = write_shard(home_.folder, shard.dataset, shard.record,
-                             kept_payload(*place, delivery.fetched.value()), std::nullopt);
+  shard.record =
+      write_shard(home_.folder, shard.dataset, shard.record,
+                  kept_payload(*place, delivery.fetched.value()), std::nullopt, shard.purpose);
   const auto promise = std::make_shared<std::promise<ProtectResult>>();
   std::future<ProtectResult> future = promise->get_future();
   protect_(shard, [promise](ProtectResult result) { promise->set_value(std::move(result)); });

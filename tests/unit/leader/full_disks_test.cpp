@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "cluster/leader/crews/staffing.hpp"
 #include "leader/running_job.hpp"
@@ -171,22 +170,22 @@ TEST(Room, DisksThatFillAndEmptyTogetherLeaveNoWeakSave) {
   EXPECT_GT(world.seen[job].saved_step, world.seen[job].step - 10);
 }
 
-// Expected to fail. A save with records has committed without fragments, so the job waits for the
-// lost workers although it has spares.
-TEST(Room, KnownIssueRecoveryIsQuickJustAfterEveryDiskWasFull) {
+TEST(Room, RecoveryIsQuickJustAfterEveryDiskWasFull) {
   World world(8, 1);
+  world.machines.counts_bytes = true;
   Case settings = small_case(4, kEndless);
   settings.output.probes = {{1, 0, 1}};
   const JobId job = world.submit(settings);
   world.run_until([&] { return world.seen[job].saved_step >= 20; }, 30);
   world.run_until([&] { return !world.machine(0).solvers.front().unprotected.empty(); }, 30);
-  for (auto& [name, machine] : world.machines.all) machine.full_until = world.now + 20;
-  world.run_until([&] { return world.status(job)["protection"]["workers"] == 0; }, 30);
+  for (auto& [name, machine] : world.machines.all) machine.foreign_bytes = machine.info.disk_bytes;
+  for (const double end = world.now + 20; world.now < end; world.tick())
+    ASSERT_EQ(world.status(job)["protection"]["workers"], 3);
+  for (auto& [name, machine] : world.machines.all) machine.foreign_bytes = 0;
   world.replace_leader(2);
   world.crash(world.machine(0));
   const Index shown = world.seen[job].step;
-  const double seconds = world.run_until([&] { return world.seen[job].step > shown; }, 120);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 10), "seconds");
+  EXPECT_LT(world.run_until([&] { return world.seen[job].step > shown; }, 120), 10);
 }
 
 TEST(Room, DisksThatFillAndEmptyTogetherCostNoRollback) {

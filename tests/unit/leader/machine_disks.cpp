@@ -1,7 +1,10 @@
 // What the modelled disks hold, and how shards and their copies get there.
 #include "analysis/records/records.hpp"
 #include "leader/machine_model.hpp"
+#include "saving/copy.hpp"
+#include "saving/floor.hpp"
 #include "saving/placement.hpp"
+#include "stepping/step_work.hpp"
 
 namespace millrace::model {
 namespace {
@@ -23,12 +26,54 @@ Piece piece_of(const Solver& solver, DatasetKind kind, const DatasetHeader& head
   return {kProbesArray, {{0, steps}, {0, block.z.contains(0) ? 1 : 0}, block.x}};
 }
 
+Index true_bytes(const Solver& solver, const SaveNotice& notice) {
+  return saved_bytes_per_point(solver.team->assignment->settings) *
+         piece_of(solver, DatasetKind::save, notice.header).box.size();
+}
+
 }  // namespace
 
 void Machines::kill_disk(Machine& machine) {
   machine.disk.clear();
   machine.full_until = std::numeric_limits<double>::infinity();
   machine.hides_fullness = machine.has_refused = machine.inventory_changed = true;
+}
+
+Index Machines::used_on(const Machine& machine) const {
+  Index bytes = 0;
+  if (counts_bytes)
+    for (const CopyId& copy : machine.disk)
+      if (const auto file = file_bytes_.find(copy); file != file_bytes_.end())
+        bytes += file->second;
+  return bytes;
+}
+
+// Other programs get only what copies and the floor leave.
+Index Machines::unheld_on(const Machine& machine) const {
+  const Index taken = machine.foreign_bytes + used_on(machine) + machine.floor.held;
+  return std::max<Index>(machine.info.disk_bytes - taken, 0);
+}
+
+void Machines::fill_floor(Machine& machine, Index freed) const {
+  Floor& floor = machine.floor;
+  if (!counts_bytes) floor.held = 0;
+  const Index room = room_for_copies(unheld_on(machine), machine.info.disk_bytes);
+  floor.held =
+      machine.full_until > now_ ? 0 : std::min(floor.asked, floor.held + std::max(room, freed));
+}
+
+bool Machines::take_room(Machine& machine, const CopyId& copy, Index shard_bytes,
+                         WriteClass purpose) {
+  if (!counts_bytes || machine.disk.contains(copy)) return true;
+  const Copy whole{.shard_bytes = shard_bytes};
+  const Index bytes = file_bytes_[copy] =
+      whole.fragment_copy(std::max<Index>(copy.data_fragments, 1), 0).file_bytes();
+  const Index room = room_for_copies(unheld_on(machine), machine.info.disk_bytes);
+  Floor& floor = machine.floor;
+  if (purpose == WriteClass::other) return bytes + floor.asked - floor.held <= room;
+  if (bytes > room + floor.held) return refused_saves += purpose == WriteClass::save ? 1 : 0, false;
+  if (bytes > room) floor.held = std::max<Index>(floor.held - bytes, 0);
+  return true;
 }
 
 bool Machines::read(const Machine& reader, const DatasetId& id, const ShardRecord& shard,
@@ -123,6 +168,12 @@ ProtectResult Machines::protect(Machine& owner, const ProtectTask& task) {
       if (is_rebuilt) return result;
       continue;
     }
+    if (!take_room(holder, copy, task.record.bytes, task.purpose)) {
+      fail_on(node, ": the disk is full");
+      result.full.push_back(node);
+      if (is_rebuilt) return result;
+      continue;
+    }
     if (is_rebuilt && !read(owner, task.dataset, source, task.directory, result.damage)) {
       result.error = "unreadable";
       return result;
@@ -160,7 +211,9 @@ void Machines::tend(Solver& solver) {
       ++shard;
       continue;
     }
-    const ProtectResult result = protect(machine, {shard->first, shard_of(solver, shard->first)});
+    const ProtectResult result = protect(machine, {.dataset = shard->first,
+                                                   .record = shard_of(solver, shard->first),
+                                                   .purpose = WriteClass::save});
     std::erase_if(solver.report.shards, [&](auto& old) { return old.dataset == result.dataset; });
     solver.report.shards.push_back(result);
     std::ranges::sort(solver.report.shards, {}, &ProtectResult::dataset);
@@ -182,8 +235,14 @@ bool Machines::waits_for_silence(Solver& solver, const DatasetId& id) const {
   return false;
 }
 
-bool Machines::can_write(Solver& solver, Step step) const {
-  const bool is_full = solver.machine->full_until > now_;
+bool Machines::can_write(Solver& solver, const SaveNotice& notice) {
+  const Step step = notice.step;
+  const Machine& machine = *solver.machine;
+  const Index room =
+      room_for_copies(unheld_on(machine), machine.info.disk_bytes) + machine.floor.held;
+  const bool lacks_room = counts_bytes && true_bytes(solver, notice) > room;
+  if (lacks_room) ++refused_saves;
+  const bool is_full = machine.full_until > now_ || lacks_room;
   if (is_full) {
     solver.machine->has_refused = true;
     solver.failed_saves.insert(step);
@@ -196,9 +255,9 @@ bool Machines::can_write(Solver& solver, Step step) const {
   return !is_full;
 }
 
-void Machines::write_shard(Solver& solver, SaveNotice notice) const {
+void Machines::write_shard(Solver& solver, SaveNotice notice) {
   solver.unwritten.reset();
-  if (!can_write(solver, notice.step)) {
+  if (!can_write(solver, notice)) {
     if (notice.required()) solver.unwritten = std::move(notice);
     return;
   }
@@ -212,7 +271,9 @@ void Machines::write_shard(Solver& solver, SaveNotice notice) const {
       id = lost.dataset;
     }
     const Piece piece = piece_of(solver, kind, header);
-    const Index bytes = kind == DatasetKind::save ? 1000 : piece.bytes();
+    const Index bytes = kind != DatasetKind::save ? piece.bytes()
+                        : counts_bytes            ? true_bytes(solver, notice)
+                                                  : 1000;
     solver.written[id] = {solver.report.rank, {piece}, bytes, sum};
     solver.unprotected[id] = now_ + seconds;
   };

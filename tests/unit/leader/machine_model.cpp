@@ -61,6 +61,7 @@ Machine& Machines::add(const std::string& rack) {
 void Machines::stop(Machine& machine) {
   end_solvers(machine);
   machine.repairs.clear();
+  machine.floor = {};
   machine.up = false;
 }
 

@@ -90,7 +90,8 @@ struct Machine {
   bool has_refused = false;             // a copy, since it filled
   Index foreign_bytes = 0;              // of other programs' files
   Index stored_bytes = 0;               // the part of those that it reports as copies
-  bool withholds_joins = false;         // it writes their shards, but does not yet report them
+  Floor floor;
+  bool withholds_joins = false;  // it writes their shards, but does not yet report them
   bool crashes_solvers = false;
   bool flips_a_bit = false;      // in its next step, and no check sees that
   std::optional<Symptom> errs;   // likewise, but it shows at once
@@ -136,6 +137,9 @@ class Machines {
   std::function<std::optional<Alarm>(Step)> flows_alarm;  // which any machine would raise
   std::optional<Step> converges_at;                       // for a case that asks for that
   bool saves_each_snapshot = false;  // and not only those that fall on some other save
+  // Shards have their true sizes, and disks count and refuse them. Otherwise they take no room.
+  bool counts_bytes = false;
+  Index refused_saves = 0;    // copies, for lack of such room
   bool joins_records = true;  // or else they are as 0.3.0 wrote them, with a shard on every rank
   bool rounds_times = true;   // as 0.2.0 did not
   double spread = 1e-12;  // of rows between layouts: round-off, or more once the flow has drifted
@@ -157,6 +161,7 @@ class Machines {
   bool exists_on(const Manifest& manifest, const std::function<bool(const Machine&)>& counts) const;
   bool is_whole(const Manifest& manifest) const;
   ProtectResult protect(Machine& owner, const ProtectTask& task);
+  Index used_on(const Machine& machine) const;  // by its copies
   bool is_cut(const Machine& from, const Machine& to) const;
 
  private:
@@ -179,13 +184,17 @@ class Machines {
   Solver* successor_for(const Team& team, const Takeover& takeover, Rank rank) const;
   void begin_handover(Team& team, const Takeover& takeover) const;
   bool hand_over(Team& team, double seconds);
-  bool can_write(Solver& solver, Step step) const;
-  void write_shard(Solver& solver, SaveNotice notice) const;
+  Index unheld_on(const Machine& machine) const;
+  void fill_floor(Machine& machine, Index freed = 0) const;
+  bool take_room(Machine& machine, const CopyId& copy, Index shard_bytes, WriteClass purpose);
+  bool can_write(Solver& solver, const SaveNotice& notice);
+  void write_shard(Solver& solver, SaveNotice notice);
 
   Store& store_;
   double now_ = 0;
   Index boots_ = 0;
   std::map<DatasetId, Bytes> manifests_;  // a disk has one as a copy of rank -1
+  std::map<CopyId, Index> file_bytes_;
   std::set<Step> blown_up_by_errors_;
   std::map<AttemptId, std::shared_ptr<Team>> teams_;
 };

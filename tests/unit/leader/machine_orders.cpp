@@ -8,6 +8,12 @@ namespace {
 
 constexpr double kHungSeconds = 30;
 
+bool is_starting(const Machine& machine) {
+  return std::ranges::any_of(machine.solvers, [](const Solver& solver) {
+    return solver.report.status.phase == SolverPhase::starting;
+  });
+}
+
 }  // namespace
 
 void Machines::launch(Machine& machine, const Duty& duty) {
@@ -87,6 +93,7 @@ void Machines::obey(Machine& machine, const Orders& orders) {
     machine.repairs.clear();
     machine.has_news = machine.inventory_changed = true;
   }
+  const Index used = used_on(machine);
   for (const DatasetId& id : orders.dead) {
     if (!store_.has_given_up(id, machine.info.name)) store_.declare_dead(id);
     if (std::erase_if(machine.disk, [&](const CopyId& copy) { return copy.dataset == id; }) > 0)
@@ -98,6 +105,10 @@ void Machines::obey(Machine& machine, const Orders& orders) {
       machine.inventory_changed |= machine.disk.erase({id, rank, k == 1 ? 0 : k, fragment}) > 0;
       machine.losses.push_back({--machine.last_deletion, {id, rank}, kind, "deleted"});
     }
+  if (std::exchange(machine.floor.asked, orders.floor_bytes) != orders.floor_bytes &&
+      is_starting(machine))
+    machine.has_news = true;
+  fill_floor(machine, used - used_on(machine));
   for (const Receipt& receipt : orders.receipts) add_receipt(machine.receipts, receipt);
   std::erase_if(machine.repairs, [&](const auto& known) {
     return std::none_of(orders.repairs.begin(), orders.repairs.end(),
@@ -154,9 +165,13 @@ std::optional<Heartbeat> Machines::heartbeat(Machine& machine) {
   machine.has_news = false;
   machine.beat_at = now_ + kHeartbeatSeconds;
   Heartbeat beat{.info = machine.info, .term = machine.term, .leaving = machine.leaving};
+  fill_floor(machine);
+  beat.floor = machine.floor;
+  if (is_starting(machine) && machine.floor.asked > 0 && machine.floor.held == 0)
+    machine.has_refused = true;
   if (machine.full_until <= now_ || machine.hides_fullness)
-    beat.free_disk_bytes = machine.info.disk_bytes - machine.foreign_bytes;
-  beat.stored_disk_bytes = machine.stored_bytes;
+    beat.free_disk_bytes = unheld_on(machine) + machine.floor.held;
+  beat.stored_disk_bytes = machine.stored_bytes + used_on(machine);
   beat.is_unwritable = machine.has_refused = machine.has_refused && machine.full_until > now_;
   if (machine.hung_until <= now_) machine.disk_tried_at.reset();
   beat.is_hung = now_ - machine.disk_tried_at.value_or(now_) > kHungSeconds;

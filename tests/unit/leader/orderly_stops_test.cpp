@@ -30,8 +30,7 @@ TEST(OrderlyStop, AJobSavesInTimeThoughNoSpareGetsReady) {
   run.world.run_until([&] { return run.world.seen[run.job].saved_step > 0; }, 60);
 }
 
-// Expected to fail. The spare takes over before its disk is known to be full.
-TEST(OrderlyStop, KnownIssueAJobSavesInTimeThoughASpareHasJustFilled) {
+TEST(OrderlyStop, AJobSavesInTimeThoughASpareHasJustFilled) {
   const auto saved_step = [](double full_until) -> Index {
     Case settings = small_case(4, kEndless, 1000);
     settings.resources.min_workers = 4;
@@ -46,7 +45,7 @@ TEST(OrderlyStop, KnownIssueAJobSavesInTimeThoughASpareHasJustFilled) {
     return run.status()["saved_step"];
   };
   ASSERT_GT(saved_step(0), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(saved_step(kForEver), 0), "saved_step");
+  EXPECT_GT(saved_step(kForEver), 0);
 }
 
 TEST(OrderlyStop, AClusterThatWindsDownSavesEveryShownStepAndStartsNothing) {

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "leader/weak_saves.hpp"
 
@@ -58,15 +57,14 @@ TEST(Shares, TheReserveIsNoPartOfAJobsShare) {
   EXPECT_EQ(world.status(job)["saved_step"], world.status(job)["step"]);
 }
 
-// Expected to fail. Disks that are so full are left to the saves.
-TEST(Shares, KnownIssueAJobPausesBeforeItUsesUpTheRoomThatOtherFilesHaveLeft) {
+TEST(Shares, AJobPausesBeforeItUsesUpTheRoomThatOtherFilesHaveLeft) {
   World world(4, 1);
   const JobId job = world.submit(with_planes(400));
   world.run_for(10);
   for (auto& [name, machine] : world.machines.all) leave_room(machine, 1000);
   world.run_for(20);
-  const std::string state = world.seen[job].state;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, "paused"), "running");
+  EXPECT_EQ(world.seen[job].state, "paused");
+  EXPECT_EQ(world.seen[job].saved_step, world.seen[job].step);
 }
 
 TEST(Shares, AJobThatHasJustCrashedSavesItsShownStepsBeforeItWaitsForTheCoordinatorsDisks) {

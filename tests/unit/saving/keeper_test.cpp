@@ -369,7 +369,7 @@ TEST(Keeper, AnEarlierTryNeverPublishesTheFileOfALaterOne) {
   const Path folder = cluster.folder("node00");
   const Copy copy = Copy::whole(kSave, cluster.write(kSave, Rank(0), kBlock));
   CopyReader earlier(unsynced_path(folder, copy), copy);
-  const File later = create_shard_file(folder, copy);
+  const File later = create_shard_file(folder, copy, WriteClass::save);
   EXPECT_ANY_THROW(publish(earlier.file(), folder, copy));
   EXPECT_TRUE(may_exist(later.path()));
 }

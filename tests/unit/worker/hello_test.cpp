@@ -32,7 +32,7 @@ TEST(FlatRecords, MayHaveFewerMembersOrMoreThanTheReaderKnows) {
   const Lease shorter = unflatten<Lease>(Bytes{1, 7});
   EXPECT_EQ(shorter.free_disk_bytes, 7);
   EXPECT_FALSE(shorter.stored_disk_bytes);
-  EXPECT_EQ(unflatten<Lease>(Bytes{6, 7, 1, 9, 0, 42, 42}).stored_disk_bytes, 9);
+  EXPECT_EQ(unflatten<Lease>(Bytes{7, 7, 1, 9, 0, 0, 42, 42}).stored_disk_bytes, 9);
   EXPECT_ANY_THROW(unflatten<Lease>(Bytes{6, 7, 1}));
 }
 

@@ -5,7 +5,7 @@ namespace {
 
 // A worker without a label is a rack of its own.
 const std::string& rack_of(const Worker& worker) {
-  return worker.info().rack.empty() ? worker.name() : worker.info().rack;
+  return worker.rack().empty() ? worker.name() : worker.rack();
 }
 
 void narrow(std::optional<std::set<std::string>>& names, const std::set<std::string>& to) {

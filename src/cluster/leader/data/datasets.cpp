@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/json.hpp"
+#include "cluster/leader/machines/health.hpp"
 #include "saving/rebuilding.hpp"
 
 namespace millrace::leader {
@@ -310,6 +311,11 @@ std::set<NodeName> holders_of(const Cluster& cluster, const Dataset& dataset) {
   for (const auto& [name, worker] : cluster.workers)
     if (dataset.next.copies.is_former_holder(name) || has_listed(worker, dataset.id()))
       holders.insert(name);
+  // A bad copy may have been written again just before its worker fell silent.
+  for (const auto& [rank, node] : dataset.next.copies.bad())
+    if (const Worker* const worker = find(cluster.workers, node);
+        worker != nullptr && !is_responsive(cluster, *worker))
+      holders.insert(node);
   std::erase_if(holders, [&](const NodeName& node) { return !cluster.workers.contains(node); });
   return holders;
 }
@@ -494,6 +500,13 @@ void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inv
       forget_strays_on(*dataset, worker.name());
       if (is_set_aside_on(cluster, *dataset, worker)) lose_copies(cluster, *dataset, worker.name());
     }
+  // Its disk has died, with any copies of saves that are still in flight.
+  if (worker.is_unwritable && inventory.empty() &&
+      std::ranges::any_of(worker.unlisted,
+                          [&](auto& id) { return !is_dead(cluster, id, worker); })) {
+    worker.record.restarted = cluster.steady_date();
+    cluster.touch(Singleton::roster);
+  }
   worker.inventory = std::move(inventory);
   worker.unlisted.clear();
   for (const DatasetId& id : worker.inventory)

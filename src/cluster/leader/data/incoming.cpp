@@ -11,18 +11,17 @@ namespace {
 // A client that has been silent for longer has most likely been stopped.
 constexpr double kSendingSeconds = 60;
 
-// Workers on one host share its disk.
 struct Disk {
   double workers = 0;
   double spare = 0;  // in bytes, after the next save of each rank on it
   bool has_ranks = false;
 };
 
-std::map<std::string_view, Disk> disks_of(const Cluster& cluster) {
-  std::map<std::string_view, Disk> disks;
+std::map<std::string, Disk> disks_of(const Cluster& cluster) {
+  std::map<std::string, Disk> disks;
   for (const StorageNode& node : cluster.storage) {
     const Worker& worker = cluster.workers.at(node.name);
-    Disk& disk = disks[worker.host()];
+    Disk& disk = disks[worker.disk()];
     ++disk.workers;
     disk.spare = std::max(disk.spare, static_cast<double>(usable_bytes(worker)));
   }
@@ -30,7 +29,7 @@ std::map<std::string_view, Disk> disks_of(const Cluster& cluster) {
     if (!job.run) continue;
     for (const Member& member : job.members()) {
       const Worker* const worker = find(cluster.workers, member.name);
-      Disk* const disk = worker != nullptr ? find(disks, worker->host()) : nullptr;
+      Disk* const disk = worker != nullptr ? find(disks, worker->disk()) : nullptr;
       if (disk == nullptr) continue;
       disk->spare -= static_cast<double>(job.run->estimate.save_disk_bytes);
       disk->has_ranks = true;
@@ -44,10 +43,10 @@ std::map<std::string_view, Disk> disks_of(const Cluster& cluster) {
 double room_for_copies(const Cluster& cluster, double bytes) {
   const auto disks = disks_of(cluster);
   double share = bytes;
-  for (const auto& [host, disk] : disks)
+  for (const auto& [name, disk] : disks)
     if (disk.has_ranks) share = std::min(share, disk.spare / disk.workers);
   double room = 0;
-  for (const auto& [host, disk] : disks) room += std::min(disk.spare, disk.workers * share);
+  for (const auto& [name, disk] : disks) room += std::min(disk.spare, disk.workers * share);
   return room;
 }
 
@@ -59,7 +58,7 @@ double copies_of(const Cluster& cluster, double bytes) {
           .front());
   if (copies < static_cast<double>(cluster.storage.size())) return copies;
   double able = 0;
-  for (const auto& [host, disk] : disks_of(cluster))
+  for (const auto& [name, disk] : disks_of(cluster))
     if (disk.has_ranks || disk.spare >= disk.workers * bytes) able += disk.workers;
   return 2 * able > copies ? able : copies;
 }

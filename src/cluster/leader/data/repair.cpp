@@ -107,7 +107,7 @@ bool Repairer::update_nodes() {
   sites_.clear();
   targets_.clear();
   for (const auto& [name, worker] : cluster_.workers) {
-    const StorageNode node{name, worker.info().rack};
+    const StorageNode node = worker.node();
     const auto [rack, is_new] = racks_.try_emplace(name, node.rack);
     // A steady trickle of them leaves every other period for spreading data.
     if (is_new && !is_first && cluster_.now > settled_at_ + kSettleSeconds)
@@ -335,8 +335,7 @@ bool Repairer::check(Dataset& dataset, const ShardRecord& shard, const Placement
     for (const bool only_near : {true, false})
       for (std::size_t turn = 0; chosen.empty() && turn < up_.size(); ++turn)
         if (const StorageNode& other = up_[(shard.rank.value + turn) % up_.size()];
-            (!only_near || other.rack == node.info().rack) && other.name != name &&
-            can_run(other.name))
+            (!only_near || other.rack == node.rack()) && other.name != name && can_run(other.name))
           chosen = other.name;
     if (chosen.empty()) continue;
 

@@ -5,19 +5,35 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
-#include "saving/copy_file.hpp"
 
 namespace millrace::leader {
 namespace {
 
 constexpr double kGibibyte = 1 << 30;
 
+bool saves_in_memory(const Worker& worker) {
+  return worker.info().surroundings.is_folder_in_memory;
+}
+
+// A folder that is in memory may be larger than what the worker's solvers leave of that.
+Index most_free_bytes(const Cluster& cluster, const Worker& worker) {
+  if (!saves_in_memory(worker)) return std::numeric_limits<Index>::max();
+  const Job* const job = worker.claim ? find(cluster.jobs, worker.claim->id.job) : nullptr;
+  const Index solvers = job != nullptr && job->run
+                            ? job->run->estimate.memory_bytes * std::ssize(worker.claim->ranks)
+                            : 0;
+  return std::max<Index>(
+      worker.info().memory_bytes - solvers - worker.stored_disk_bytes.value_or(0), 0);
+}
+
 }  // namespace
 
 void take_disk_report(Cluster& cluster, Worker& worker, const Heartbeat& heartbeat) {
   const bool was_full = is_full(worker);
-  worker.free_disk_bytes = heartbeat.free_disk_bytes;
   worker.stored_disk_bytes = heartbeat.stored_disk_bytes;
+  worker.free_disk_bytes = std::min(heartbeat.free_disk_bytes + worker.floors_beside.held,
+                                    most_free_bytes(cluster, worker));
+  worker.floor = heartbeat.floor;
   worker.is_unwritable = heartbeat.is_unwritable;
   if (heartbeat.is_hung && !worker.is_hung) doubt_all_copies(cluster, worker.name());
   worker.is_hung = heartbeat.is_hung;
@@ -26,21 +42,54 @@ void take_disk_report(Cluster& cluster, Worker& worker, const Heartbeat& heartbe
   forget_failed_copies_on(cluster, worker);
 }
 
+std::size_t MemoryHeld::Hash::operator()(const Limit& limit) const {
+  const std::hash<std::string_view> hash;
+  return hash(limit.first) + (limit.second.empty() ? 0 : hash(limit.second));
+}
+
+void MemoryHeld::add(const Worker& worker, Index bytes) {
+  bytes_[{worker.host(), ""}] += bytes;
+  for (const MemoryLimit& limit : worker.info().surroundings.memory_limits)
+    if (!limit.group.empty()) bytes_[{worker.host(), limit.group}] += bytes;
+}
+
+void MemoryHeld::add_rank(const Worker& worker, const Estimate& need, Index sign) {
+  add(worker, sign * memory_of_rank(worker, need));
+}
+
+void MemoryHeld::add_ranks(const Job& running, Index sign) {
+  for (const Worker* member : running.run->members) add_rank(*member, running.run->estimate, sign);
+}
+
+Index MemoryHeld::under(const Worker& worker, const MemoryLimit& limit) const {
+  const Index* const bytes = find(bytes_, Limit(worker.host(), limit.group));
+  return bytes != nullptr ? *bytes : 0;
+}
+
 MemoryHeld memory_held(const Cluster& cluster, const Job* except) {
-  MemoryHeld held(cluster.workers.size());
+  MemoryHeld held;
   for (const auto& [id, job] : cluster.jobs)
-    if (job.run && &job != except) add_memory(held, job, 1);
+    if (job.run && &job != except) held.add_ranks(job);
+  for (const auto& [name, worker] : cluster.workers)
+    if (saves_in_memory(worker)) held.add(worker, worker.stored_disk_bytes.value_or(0));
   return held;
 }
 
-void add_memory(MemoryHeld& held, const Job& job, Index sign) {
-  for (const Worker* member : job.run->members)
-    held[member->host()] += sign * job.run->estimate.memory_bytes;
+// Its floor is filled again while a save is still in flight.
+Index memory_of_rank(const Worker& worker, const Estimate& need, std::optional<Index> stored) {
+  if (!saves_in_memory(worker)) return need.memory_bytes;
+  const Index there = stored.value_or(worker.stored_disk_bytes.value_or(0));
+  const Index files =
+      std::max(need.disk_bytes - there, need.save_disk_bytes) + need.save_disk_bytes;
+  return need.memory_bytes + std::clamp<Index>(worker.info().disk_bytes - there, 0, files);
 }
 
-Index memory_on(const MemoryHeld& held, const Worker& worker) {
-  const Index* const bytes = find(held, worker.host());
-  return bytes != nullptr ? *bytes : 0;
+Index least_memory(const Worker& worker, const std::function<Index(const MemoryLimit&)>& left) {
+  const std::vector<MemoryLimit>& limits = worker.info().surroundings.memory_limits;
+  if (limits.empty()) return left({"", worker.info().memory_bytes});  // as stored before 0.6.0
+  Index least = std::numeric_limits<Index>::max();
+  for (const MemoryLimit& limit : limits) least = std::min(least, left(limit));
+  return least;
 }
 
 Room::Room(const Cluster& cluster, const Job& job, std::shared_ptr<const MemoryHeld> held)
@@ -52,21 +101,28 @@ Room::Room(const Cluster& cluster, const Job& job, bool as_if_alone)
   as_if_alone_ = as_if_alone;
   if (!as_if_alone) return;
   for (const auto& [name, worker] : cluster.workers)
-    hosts_[worker.host()].stored += worker.stored_disk_bytes.value_or(worker.info().disk_bytes);
+    disks_[worker.disk()].stored += worker.stored_disk_bytes.value_or(worker.info().disk_bytes);
+}
+
+Index Room::memory_needed(const Worker& worker, const Estimate& need) const {
+  return memory_of_rank(worker, need, as_if_alone_ ? std::optional<Index>(0) : std::nullopt);
 }
 
 bool Room::take(const Worker& worker, const Estimate& need) {
-  Index& taken = hosts_[worker.host()].memory;
-  if (memory_on(*held_, worker) + taken + need.memory_bytes > worker.info().memory_bytes ||
+  const Index bytes = memory_needed(worker, need);
+  const auto left = [&](const MemoryLimit& limit) {
+    return limit.bytes - held_->under(worker, limit) - taken_.under(worker, limit);
+  };
+  if (bytes > least_memory(worker, left) ||
       need.memory_bytes > worker.info().solver_memory_bytes.value_or(need.memory_bytes) ||
       !take_disk(worker, need))
     return false;
-  taken += need.memory_bytes;
+  taken_.add(worker, bytes);
   return true;
 }
 
 bool Room::take_disk(const Worker& worker, const Estimate& need) {
-  Index& taken = hosts_[worker.host()].disk;
+  Index& taken = disks_[worker.disk()].taken;
   const Index bytes = disk_needed(worker, need);
   if (taken + bytes > disk_offered(worker) || (!as_if_alone_ && is_full(worker))) return false;
   taken += bytes;
@@ -84,8 +140,8 @@ bool Room::is_member(const Worker& worker) const {
 }
 
 Index Room::disk_offered(const Worker& worker) const {
-  const Host* const host = find(hosts_, worker.host());
-  return usable_bytes(worker, host != nullptr ? host->stored : 0);
+  const Disk* const disk = find(disks_, worker.disk());
+  return room_on(worker, WriteClass::save, disk != nullptr ? disk->stored : 0);
 }
 
 // What a job has saved is on the disks already, and what it keeps from then on is held to its
@@ -119,18 +175,23 @@ Index Room::bytes_of_last_save_on(const Worker& worker) const {
 
 std::string Room::describe(std::span<Worker* const> workers, Index count,
                            const Estimate& need) const {
-  std::map<std::string_view, Index> sharing;
-  for (const Worker* worker : workers) ++sharing[worker->host()];
+  MemoryHeld under_limits;  // counts workers, and not bytes
+  std::map<std::string, Index> on_disks;
+  for (const Worker* worker : workers) {
+    under_limits.add(*worker, 1);
+    ++on_disks[worker->disk()];
+  }
   std::vector<Index> memory, disk;
   bool is_limited = false;
   for (const Worker* worker : workers) {
-    const Index share = std::min(sharing[worker->host()], count);
-    memory.push_back(worker->info().memory_bytes / share);
+    memory.push_back(least_memory(*worker, [&](const MemoryLimit& limit) {
+      return limit.bytes / std::min(under_limits.under(*worker, limit), count);
+    }));
     if (const auto& most = worker->info().solver_memory_bytes; most && *most < memory.back()) {
       memory.back() = *most;
       is_limited = true;
     }
-    disk.push_back(disk_offered(*worker) / share);
+    disk.push_back(disk_offered(*worker) / std::min(on_disks[worker->disk()], count));
   }
   const auto gibibytes = [](Index bytes) { return static_cast<double>(bytes) / kGibibyte; };
   const auto offered = [&](std::vector<Index>& sizes) {
@@ -139,10 +200,13 @@ std::string Room::describe(std::span<Worker* const> workers, Index count,
   };
   return fmt::format(
       "on each of {} worker{} it needs {:.2f} GiB of memory and {:.2f} GiB of disk, and the "
-      "healthy ones have {:.2f} GiB and {:.2f} GiB each, beside other programs' files{}",
-      count, count == 1 ? "" : "s", gibibytes(need.memory_bytes),
+      "healthy ones have {:.2f} GiB and {:.2f} GiB each, beside other programs' files{}{}",
+      count, count == 1 ? "" : "s", gibibytes(memory_needed(*workers.front(), need)),
       gibibytes(disk_needed(*workers.front(), need)), offered(memory), offered(disk),
-      is_limited ? "; their address space is limited, as by `ulimit -v` or `-d`" : "");
+      is_limited ? "; their address space is limited, as by `ulimit -v` or `-d`" : "",
+      saves_in_memory(*workers.front())
+          ? "; their folders are in memory (tmpfs), so saves count as memory too"
+          : "");
 }
 
 }  // namespace millrace::leader

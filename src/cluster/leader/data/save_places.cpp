@@ -25,7 +25,7 @@ Placements place_on(const Cluster& cluster, const Job& job, const Nodes& nodes) 
   bool is_lean = false;
   for (const Worker* member : job.run->members) {
     owners.push_back(member->name());
-    members.push_back({member->name(), member->info().rack});
+    members.push_back(member->node());
     is_lean |= is_filled_by_copies(*member, kSavesOfAmpleRoom * job.run->estimate.save_disk_bytes);
   }
   return place_within_reach(cluster, owners, nodes, members,

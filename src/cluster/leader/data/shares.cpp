@@ -6,7 +6,8 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "planning/kept_data.hpp"
-#include "saving/copy_file.hpp"
+#include "saving/copy.hpp"
+#include "saving/floor.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -28,17 +29,16 @@ constexpr Index kRoomForEachWorker = 5'000;
 constexpr Index kTriesToCatchUp = 3;  // while that room is lacking
 
 void add_copies(const Cluster& cluster, const Placement& placement, double shard_bytes,
-                BytesByHost& bytes) {
+                BytesByDisk& bytes) {
   const auto add = [&](const NodeName& node, double amount) {
-    if (const Worker* const worker = find(cluster.workers, node))
-      bytes[std::string(worker->host())] += amount;
+    if (const Worker* const worker = find(cluster.workers, node)) bytes[worker->disk()] += amount;
   };
   add(placement.owner, shard_bytes);
   for (const NodeName& holder : placement.holders)
     add(holder, shard_bytes / static_cast<double>(placement.data_fragments));
 }
 
-void count_dataset(const Cluster& cluster, const DatasetId& id, BytesByHost& bytes) {
+void count_dataset(const Cluster& cluster, const DatasetId& id, BytesByDisk& bytes) {
   for (const ShardRecord& shard : cluster.datasets.at(id).durable->manifest.shards) {
     const Index parts = std::max<Index>(shard.placement.data_fragments, 1);
     const Index padded =
@@ -63,62 +63,74 @@ void update_count(const Cluster& cluster, const JobId& job, KeptBytes& kept) {
     kept.recounted_at = cluster.now;
     kept.has_moved = false;
     kept.counted.clear();
-    kept.by_host.clear();
+    kept.by_disk.clear();
   }
   for (const DatasetId& id : ids)
-    if (!std::ranges::binary_search(kept.counted, id)) count_dataset(cluster, id, kept.by_host);
+    if (!std::ranges::binary_search(kept.counted, id)) count_dataset(cluster, id, kept.by_disk);
   kept.counted = std::move(ids);
 }
 
-// The records that are not yet saved, and whatever the next moments will add.
+// What a job will have added to the kept data of its last save, so many seconds from now.
+struct Coming {
+  double steps = 0;
+  double snapshots = 0;
+  double time = 0;
+
+  Coming(const Job& job, double seconds) {
+    const Case& settings = job.spec().settings;
+    const Row& last = job.log.last();
+    double ahead = job.seconds_per_step > 0 ? std::ceil(seconds / job.seconds_per_step) : 1;
+    if (settings.time.steps) ahead = std::min<double>(ahead, *settings.time.steps - last.step);
+    if (settings.time.end_time && last.dt > 0)
+      ahead = std::min(ahead, (*settings.time.end_time - last.time) / last.dt);
+    steps = static_cast<double>(last.step - job.progress().saved()) + ahead;
+    time = last.time + ahead * last.dt;
+    snapshots =
+        std::min(steps, count_snapshot_times(settings.output, job.progress().saved_row.time, time));
+  }
+
+  double records_in(const Job& job, const Box& cells) const {
+    return steps * recorded_bytes_per_step(job.spec().settings, cells, time, job.log.last().dt);
+  }
+};
+
 double coming_bytes(const Job& job, double save_bytes) {
-  const Case& settings = job.spec().settings;
-  const Row& last = job.log.last();
-  const double seconds = job.run ? kLookAheadSeconds : 2 * kLookAheadSeconds;
-  double ahead = job.seconds_per_step > 0 ? std::ceil(seconds / job.seconds_per_step) : 1;
-  if (settings.time.steps) ahead = std::min<double>(ahead, *settings.time.steps - last.step);
-  if (settings.time.end_time && last.dt > 0)
-    ahead = std::min(ahead, (*settings.time.end_time - last.time) / last.dt);
-  const double steps = static_cast<double>(last.step - job.progress().saved()) + ahead;
-  const double snapshots =
-      std::min(steps, count_snapshot_times(settings.output, job.progress().saved_row.time,
-                                           last.time + ahead * last.dt));
-  return steps * recorded_bytes_per_step(settings, settings.grid.cells(),
-                                         last.time + ahead * last.dt, last.dt) +
-         snapshots * save_bytes;
+  const Coming coming(job, job.run ? kLookAheadSeconds : 2 * kLookAheadSeconds);
+  return coming.records_in(job, job.spec().settings.grid.cells()) + coming.snapshots * save_bytes;
 }
 
-double on_host(const BytesByHost& bytes, std::string_view host) {
-  const double* const found = find(bytes, std::string(host));
+double on_disk(const BytesByDisk& bytes, const std::string& disk) {
+  const double* const found = find(bytes, disk);
   return found != nullptr ? *found : 0;
 }
 
-// What the host stores for each byte of the job's next dataset.
-double share_on(const Cluster& cluster, const Job& job, std::string_view host) {
+// What the disk stores for each byte of the job's next dataset.
+double share_on(const Cluster& cluster, const Job& job, const std::string& disk) {
   if (!job.kept.spread) {
-    BytesByHost& spread = job.kept.spread.emplace();
+    BytesByDisk& spread = job.kept.spread.emplace();
     for (const Placement& placement : job.placements)
       add_copies(cluster, placement, 1 / static_cast<double>(job.placements.size()), spread);
   }
-  return on_host(*job.kept.spread, host);
+  return on_disk(*job.kept.spread, disk);
 }
 
 // The room that other running jobs need for a further save, if none of them keeps more there.
-double owed_to_others(const Cluster& cluster, const Job& job, std::string_view host, double kept) {
+double owed_to_others(const Cluster& cluster, const Job& job, const std::string& disk,
+                      double kept) {
   double owed = 0;
   for (const auto& [id, other] : cluster.jobs) {
     if (!other.run || id == job.id || !other.life().is_active()) continue;
-    if (on_host(other.kept.by_host, host) > kept) return 0;
-    owed += other.kept.save_bytes * share_on(cluster, other, host);
+    if (on_disk(other.kept.by_disk, disk) > kept) return 0;
+    owed += other.kept.save_bytes * share_on(cluster, other, disk);
   }
   return owed;
 }
 
 bool fits(const Cluster& cluster, const Job& job, const Worker& worker, double more, Index free) {
-  const double kept = on_host(job.kept.by_host, worker.host());
+  const double kept = on_disk(job.kept.by_disk, worker.disk());
   const auto room = static_cast<double>(room_for_copies(free, worker.info().disk_bytes));
   return kept + more <= kKeptShareOfDisk * (kept + room) &&
-         more + owed_to_others(cluster, job, worker.host(), kept + more) <= room;
+         more + owed_to_others(cluster, job, worker.disk(), kept + more) <= room;
 }
 
 // Whether enough other workers have room for as much more.
@@ -126,7 +138,7 @@ bool can_go_elsewhere(const Cluster& cluster, const Job& job, double more) {
   const Index roomy = std::ranges::count_if(cluster.workers, [&](const auto& entry) {
     const Worker& worker = entry.second;
     return worker.up() && worker.is_healthy() && !is_full(worker) &&
-           fits(cluster, job, worker, more, worker.free_disk_bytes.value_or(0));
+           fits(cluster, job, worker, more, unheld_bytes(worker));
   });
   return roomy >= std::max(job.next.attempt->machines(),
                            std::min(kDisksForFullProtection, std::ssize(cluster.workers) - 1));
@@ -136,14 +148,19 @@ std::optional<std::string> find_outgrown_disk(const Cluster& cluster, const Job&
   const double bytes = coming_bytes(job, job.kept.save_bytes);
   if (bytes <= 0) return std::nullopt;
   for (const auto& [name, worker] : cluster.workers) {
-    const double more = bytes * share_on(cluster, job, worker.host());
-    const Index free = worker.free_disk_bytes.value_or(0), whole = worker.info().disk_bytes;
-    if (!worker.up() || more <= 0 || fits(cluster, job, worker, more, free)) continue;
-    // Saves themselves avoid, or report, a disk that something else has filled.
-    if (static_cast<double>(free) < kFullDiskShare * static_cast<double>(whole) &&
-        on_host(job.kept.by_host, worker.host()) + more <
-            kNoticeableShare * static_cast<double>(whole))
-      continue;
+    const double more = bytes * share_on(cluster, job, worker.disk());
+    if (!worker.up() || more <= 0) continue;
+    const Index whole = worker.info().disk_bytes;
+    const bool is_filled_by_others =
+        static_cast<double>(unheld_bytes(worker)) < kFullDiskShare * static_cast<double>(whole) &&
+        on_disk(job.kept.by_disk, worker.disk()) + more <
+            kNoticeableShare * static_cast<double>(whole);
+    // There, the floor is all that the job has left for the save at which it stops.
+    const Index free =
+        is_filled_by_others ? unheld_bytes(worker) : worker.free_disk_bytes.value_or(0);
+    if (fits(cluster, job, worker, more, free)) continue;
+    // Saves themselves avoid, or report, such a disk.
+    if (is_filled_by_others && (is_full(worker) || can_go_elsewhere(cluster, job, more))) continue;
     const bool will_be_left =
         is_full(worker) || worker.record.drained ||
         fits(cluster, job, worker, more, whole - worker.stored_disk_bytes.value_or(whole));
@@ -158,6 +175,11 @@ std::optional<std::string> find_outgrown_disk(const Cluster& cluster, const Job&
 }
 
 }  // namespace
+
+double records_of_a_rank(const Job& job) {
+  const Box block = job.next.attempt->layout.block(Rank(0), job.spec().settings.grid);
+  return std::max(Coming(job, 2 * kLookAheadSeconds).records_in(job, block), 0.0);
+}
 
 void take_room_for_records(Cluster& cluster, const std::string& coordinator, Index bytes) {
   std::optional<std::string>& lack = cluster.lack_of_room_for_records;

@@ -17,7 +17,7 @@ std::vector<StorageNode> up_among(const Cluster& cluster, std::span<const Placem
     for (const NodeName& name : nodes_of(shard))
       if (const Worker* const worker = find(cluster.workers, name);
           worker != nullptr && !worker->record.down && seen.insert(worker).second)
-        up.push_back({name, worker->info().rack});
+        up.push_back(worker->node());
   return up;
 }
 

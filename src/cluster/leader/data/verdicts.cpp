@@ -16,8 +16,7 @@ constexpr Index kQuickRetries = 3;
 bool has_rack_mate(const Cluster& cluster, const Worker& worker) {
   return std::ranges::any_of(cluster.workers, [&](const auto& entry) {
     const Worker& other = entry.second;
-    return &other != &worker && other.up() && !other.is_hung &&
-           other.info().rack == worker.info().rack;
+    return &other != &worker && other.up() && !other.is_hung && other.rack() == worker.rack();
   });
 }
 
@@ -30,7 +29,7 @@ bool is_silence_proven(const Cluster& cluster, const Worker& worker) {
     if (runner == nullptr || until <= cluster.now) continue;
     if (runner == &worker) return true;
     ++witnesses;
-    is_near = is_near || runner->info().rack == worker.info().rack;
+    is_near = is_near || runner->rack() == worker.rack();
   }
   return witnesses >= 2 && (is_near || !has_rack_mate(cluster, worker));
 }

@@ -1,5 +1,6 @@
 #include "cluster/leader/dispatch/dispatcher.hpp"
 
+#include "cluster/leader/data/floors.hpp"
 #include "cluster/leader/dispatch/letters.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/protocol/flat.hpp"
@@ -224,6 +225,7 @@ Bulletins Dispatcher::take_bulletins(const Mark& mark) {
   drop_lost_workers();
   summon_overdue_workers();
   note_crowd();
+  update_floors(cluster_);
   if (publish() || common_.is_news_after(before))
     for (const auto& [name, feed] : feeds_) to_feed_.insert(name);
   for (const NodeName& name : std::exchange(cluster_.to_order, {})) write_to(name);

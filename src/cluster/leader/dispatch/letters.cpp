@@ -60,6 +60,7 @@ Letter bare_letter(const Cluster& cluster, const Worker& worker) {
   for (const auto& [id, repair] : worker.repairs) errands.repairs.push_back(repair);
   errands.to_list = datasets_to_list(worker);
   errands.leftovers = leftovers_on(cluster, worker);
+  errands.floor_bytes = worker.floor_bytes;
   errands.settled_losses = worker.settled_losses;
   return letter;
 }

@@ -5,6 +5,7 @@
 #include "analysis/statistics/summary.hpp"
 #include "cluster/leader/crews/shown_steps.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/floors.hpp"
 #include "cluster/leader/data/save_places.hpp"
 #include "cluster/leader/jobs/convictions.hpp"
 #include "cluster/leader/jobs/failure_rate.hpp"
@@ -192,6 +193,7 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Debts debts) {
   // The next attempt follows from this one's planned end, not from the loss a second time.
   if (only_catches_up) progress.cause = "it has caught up with the steps that it had shown";
   open_run(cluster, job);
+  hurry_floors(cluster);
 }
 
 void adopt(Cluster& cluster, Job& job) {

@@ -1,12 +1,25 @@
 #include "cluster/leader/machines/disks.hpp"
 
-#include "saving/copy_file.hpp"
+#include "saving/floor.hpp"
 
 namespace millrace::leader {
 
-Index usable_bytes(const Worker& worker, Index freed) {
+Index room_on(const Worker& worker, WriteClass purpose, Index freed) {
   const Index whole = worker.info().disk_bytes;
-  return room_for_copies(std::min(worker.free_disk_bytes.value_or(whole) + freed, whole), whole);
+  const Index room =
+      room_for_copies(std::min(worker.free_disk_bytes.value_or(whole) + freed, whole), whole);
+  if (purpose != WriteClass::other)
+    return std::max(room, worker.floor.held + worker.floors_beside.held);
+  return std::max<Index>(room - worker.floor_bytes - worker.floors_beside.asked, 0);
+}
+
+Index usable_bytes(const Worker& worker, Index freed) {
+  return room_on(worker, WriteClass::save, freed);
+}
+
+Index unheld_bytes(const Worker& worker) {
+  const Index free = worker.free_disk_bytes.value_or(worker.info().disk_bytes);
+  return std::max<Index>(free - worker.floor.held - worker.floors_beside.held, 0);
 }
 
 bool is_full(const Worker& worker) {
@@ -16,8 +29,8 @@ bool is_full(const Worker& worker) {
 
 bool is_filled_by_copies(const Worker& worker, Index bytes) {
   // With half of the reserve left, since folders and logs take a little of it.
-  return usable_bytes(worker) < bytes &&
-         usable_bytes(worker, worker.free_disk_bytes.value_or(0)) > 0;
+  const Index whole = worker.info().disk_bytes;
+  return usable_bytes(worker) < bytes && room_for_copies(2 * unheld_bytes(worker), whole) > 0;
 }
 
 bool has_disk_just_changed(const Cluster& cluster, const Worker& worker) {

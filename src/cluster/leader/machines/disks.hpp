@@ -7,8 +7,12 @@ namespace millrace::leader {
 
 inline constexpr double kDiskReportSeconds = 5;  // for every disk to be measured and reported
 
+// The bytes that writes for that purpose may still put on its disk, if so many were freed.
+Index room_on(const Worker& worker, WriteClass purpose, Index freed = 0);
 // The room for copies on its disk, if that many bytes were freed.
 Index usable_bytes(const Worker& worker, Index freed = 0);
+// The free bytes that no floor holds, which are all that other programs can have.
+Index unheld_bytes(const Worker& worker);
 // It has no room for a copy, or cannot write one. It gets neither ranks nor fragments.
 bool is_full(const Worker& worker);
 // It lacks room for `bytes` more, and copies are what took it: they leave a reserve, which other

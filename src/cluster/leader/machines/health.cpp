@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "cluster/leader/machines/disks.hpp"
+#include "cluster/leader/machines/domains.hpp"
 #include "cluster/leader/machines/drain_causes.hpp"
 
 namespace millrace::leader {
@@ -60,7 +61,7 @@ Standing standing_of(const Cluster& cluster, const Worker& worker) {
 std::vector<StorageNode> choose_storage(const Cluster& cluster, const StorageBasis& basis) {
   std::map<Standing, std::vector<StorageNode>> groups;
   for (auto standing = basis.standings.begin(); const auto& [name, worker] : cluster.workers)
-    groups[*standing++].push_back({name, worker.info().rack});
+    groups[*standing++].push_back(worker.node());
   std::vector<StorageNode> nodes = std::move(groups[Standing::fit]);
   const std::vector<StorageNode>& unfit = groups[Standing::unfit];
   const std::vector<StorageNode>& stopping = groups[Standing::stopping];
@@ -232,10 +233,17 @@ void note_failed_copy(Cluster& cluster, Worker& sender, const NodeName& holder,
 }
 
 void note_failed_copies(Cluster& cluster, Worker& sender, const ProtectResult& result) {
-  note_failed_copy(cluster, sender, result.culprit, result.error);
+  // It may well have the room for a save.
+  const auto keeps_its_floor = [&](const NodeName& name) {
+    const Worker* const holder = find(cluster.workers, name);
+    return holder != nullptr && holder->floor.held > 0 && std::ranges::count(result.full, name) > 0;
+  };
+  if (!keeps_its_floor(result.culprit))
+    note_failed_copy(cluster, sender, result.culprit, result.error);
   for (const NodeName& holder : result.failed)
-    note_failed_copy(cluster, sender, holder,
-                     fmt::format("{} cannot store a copy on it", sender.name()));
+    if (!keeps_its_floor(holder))
+      note_failed_copy(cluster, sender, holder,
+                       fmt::format("{} cannot store a copy on it", sender.name()));
 }
 
 void retry_holders(Cluster& cluster, Worker& sender) {
@@ -249,6 +257,8 @@ void forget_failed_copies_on(Cluster& cluster, Worker& holder) {
 }
 
 void update_storage(Cluster& cluster) {
+  if (cluster.storage_basis.health_changes != cluster.health_changes && update_domains(cluster))
+    note_change(cluster);
   StorageBasis basis{.health_changes = cluster.health_changes};
   basis.standings.reserve(cluster.workers.size());
   for (auto& [name, worker] : cluster.workers) {
@@ -284,7 +294,7 @@ std::vector<StorageNode> nodes_where(const Cluster& cluster,
                                      const std::function<bool(const Worker&)>& holds) {
   std::vector<StorageNode> nodes;
   for (const auto& [name, worker] : cluster.workers)
-    if (holds(worker)) nodes.push_back({name, worker.info().rack});
+    if (holds(worker)) nodes.push_back(worker.node());
   return nodes;
 }
 

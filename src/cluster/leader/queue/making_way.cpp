@@ -93,10 +93,10 @@ std::optional<Crew> crew_without(Round& round, Job& job, Index least, Workers wo
   }
   if (std::ssize(workers) < least) return std::nullopt;
   MemoryHeld held = *round.memory();
-  for (const Job* other : stopped) add_memory(held, *other, -1);
+  for (const Job* other : stopped) held.add_ranks(*other, -1);
   for (const auto& [owner, reserves] : round.good_reserves)
     if (owner->run && !is_displaced(job) && std::ranges::count(stopped, owner) == 0)
-      for (const Worker* spare : reserves) held[spare->host()] += owner->run->estimate.memory_bytes;
+      for (const Worker* spare : reserves) held.add_rank(*spare, owner->run->estimate);
   const Room room(cluster, job, std::make_shared<const MemoryHeld>(std::move(held)));
   auto crew = choose_crew(cluster, job, workers, least, room);
   if (crew && stopped.empty() && is_displaced(job))

@@ -24,8 +24,6 @@ class SpareJudge {
   void assume_stopped(const Job& other);
 
  private:
-  Index needed_memory() const { return job_.run ? job_.run->estimate.memory_bytes : 0; }
-
   const Cluster& cluster_;
   const Job& job_;
   const MemoryHeld& held_;

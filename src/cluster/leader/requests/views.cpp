@@ -13,6 +13,7 @@
 #include "cluster/leader/jobs/losses.hpp"
 #include "cluster/leader/jobs/predecessors.hpp"
 #include "cluster/leader/machines/breakdown.hpp"
+#include "cluster/leader/machines/domains.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/speeds.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
@@ -89,17 +90,26 @@ Json summary_view(const Job& job) {
   return view;
 }
 
-Json protection_view(const Protection& protection) {
-  const Index count = protection.workers;
+Json protection_view(const Domains& domains, const Protection& protection) {
+  const Index count = protection.workers, machines = machines_survived(domains, protection);
+  const Index racks = domains.are_racks ? protection.racks : 0;
   std::string text = count < 0    ? "cannot be made whole from the machines that are up"
                      : count == 0 ? "does not survive the loss of a worker's disk"
                      : count == 1 ? "survives the loss of any one worker"
                                   : fmt::format("survives the loss of any {} workers", count);
-  if (protection.racks == 1) text += ", or of any one rack";
-  if (protection.racks > 1) text += fmt::format(", or of any {} racks", protection.racks);
+  const auto add = [&](Index number, std::string_view what) {
+    if (number == 1) text += fmt::format(", or of any one {}", what);
+    if (number > 1) text += fmt::format(", or of any {} {}s", number, what);
+  };
+  if (machines < count) add(machines, "machine");
+  add(racks, "rack");
+  if (machines == 0 && count > 0)
+    text += domains.share_a_machine ? ", but not of the one machine that runs them all"
+                                    : ", but perhaps not of a machine that runs several";
   return {{"workers", count},
-          {"rack", protection.racks > 0},
-          {"racks", protection.racks},
+          {"machines", machines},
+          {"rack", racks > 0},
+          {"racks", racks},
           {"text", text}};
 }
 
@@ -245,7 +255,7 @@ Json status_view(const Cluster& cluster, const Job& job, Detail detail) {
   Json view = summary_view(job);
   add_save(cluster, progress, view);
   const std::optional<Protection> protection = weakest_protection(cluster, job);
-  view["protection"] = protection ? protection_view(*protection) : Json();
+  view["protection"] = protection ? protection_view(cluster.domains, *protection) : Json();
   view["kept"] = kept_view(cluster, job);
   view["kept_trouble"] = kept_trouble(cluster, job);
   view["units"] = units_of(spec->settings);

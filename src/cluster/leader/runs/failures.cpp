@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/floors.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/jobs/convictions.hpp"
 #include "cluster/leader/machines/claims.hpp"
@@ -224,6 +225,13 @@ void take_status(Cluster& cluster, Job& job, Rank rank, const SolverStatus& stat
 
   switch (status.phase) {
     case SolverPhase::starting:
+      if (Worker& member = *run.members[rank.value];
+          floor_for_a_rank(job, member) == FloorState::lacking) {
+        blame(cluster, member, "its disk is full");
+        fail_attempt(cluster, job,
+                     fmt::format("the disk of {} is too full for a save", member.name()));
+      }
+      return;
     case SolverPhase::stepping:
       return;
     case SolverPhase::done:

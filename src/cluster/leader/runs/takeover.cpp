@@ -1,6 +1,7 @@
 #include "cluster/leader/runs/takeover.hpp"
 
 #include "cluster/leader/crews/shown_steps.hpp"
+#include "cluster/leader/data/floors.hpp"
 #include "cluster/leader/data/save_places.hpp"
 #include "cluster/leader/machines/claims.hpp"
 #include "cluster/leader/machines/disks.hpp"
@@ -79,6 +80,11 @@ bool must_save_now(const Cluster& cluster, const Job& job) {
   });
 }
 
+bool is_ready(const Job& job, const Worker& successor, const SolverStatus* status) {
+  return status != nullptr && status->is_ready &&
+         floor_for_a_rank(job, successor) == FloorState::held;
+}
+
 // Why a successor will never step, if it will not.
 std::optional<std::string> fault_of(const Cluster& cluster, const Job& job, Rank rank) {
   const PlannedTakeover& plan = *plan_in(job.next);
@@ -91,9 +97,10 @@ std::optional<std::string> fault_of(const Cluster& cluster, const Job& job, Rank
       (status->phase != SolverPhase::broken || !plan.ordered ||
        cluster.now - job.run->successor_changed_at > kHearingSeconds))
     return status->reason;
-  if (!plan.ordered && is_full(worker)) return "its disk is full";
-  const bool is_ready = status != nullptr && status->is_ready;
-  if (!plan.ordered && !is_ready && cluster.now - job.run->successor_changed_at > patience(job))
+  if (!plan.ordered && (is_full(worker) || floor_for_a_rank(job, worker) == FloorState::lacking))
+    return "its disk is full";
+  if (!plan.ordered && !is_ready(job, worker, status) &&
+      cluster.now - job.run->successor_changed_at > patience(job))
     return "it did not get ready in time";
   return std::nullopt;
 }
@@ -128,6 +135,7 @@ bool plan_takeover(Cluster& cluster, Job& job, const Crew& crew, const std::stri
     attempt.takeover = std::move(plan);
   });
   adopt_takeover(cluster, job);
+  hurry_floors(cluster);
   return true;
 }
 
@@ -157,7 +165,7 @@ void watch_takeover(Cluster& cluster, Job& job) {
     }
     const SolverStatus* const status = find(job.run->successors, rank);
     if (status == nullptr) continue;
-    if (status->is_ready) ++ready;
+    if (is_ready(job, cluster.workers.at(successor.name), status)) ++ready;
     if (status->first_step) ++stepping;
     first_step = status->first_step.value_or(first_step);
   }

@@ -32,8 +32,12 @@ struct Worker {
   double heard_at = 0;   // or when this leader began
   Index rights_era = 0;  // as it last reported
   double down_at = kLongAgo;
-  std::optional<Index> free_disk_bytes;
+  std::string domain;                    // as rack() gives it, unless that is its own label
+  std::optional<Index> free_disk_bytes;  // with the floors that are held on its disk
   std::optional<Index> stored_disk_bytes;
+  Floor floor;            // as it last reported
+  Index floor_bytes = 0;  // that it is to hold
+  Floor floors_beside;    // of the other workers on its disk
   bool is_unwritable = false;
   bool is_hung = false;
   double disk_changed_at = kLongAgo;  // when it last became full, or ceased to be
@@ -80,7 +84,13 @@ struct Worker {
   bool has(const Arithmetic& kind) const {
     return record.info.build == kind.build && record.info.fingerprint == kind.fingerprint;
   }
-  // Workers on one host share its memory and its disk, and each reports the whole.
+  // Its failure domain, over which copies are spread; see machines/domains.hpp.
+  const std::string& rack() const { return domain.empty() ? record.info.rack : domain; }
+  StorageNode node() const { return {name(), rack()}; }
+  // Workers with one disk() share its room, and each reports the whole.
+  std::string disk() const {
+    return std::string(host()) + ' ' + record.info.surroundings.file_system;
+  }
   std::string_view host() const {
     const std::string& host = record.info.storage.host;
     return host.starts_with("127.") ? "localhost" : std::string_view(host);
@@ -115,6 +125,8 @@ struct PendingSave {
   std::set<NodeName> dropped;                     // holders that became unusable meanwhile
   std::optional<double> refused_since;            // its shards fit, but no disk takes a copy
   bool shuns_full_disks = false;                  // no disk takes a copy, so it commits without
+  // The fragments of its earlier tries.
+  std::map<NodeName, std::set<std::pair<Rank, CopyKind>>> superseded;
 
   bool is_safe(Rank rank) const {
     return shards.contains(rank) &&
@@ -171,16 +183,16 @@ struct CrewPlan {
   bool is_for_speed = true;
 };
 
-using BytesByHost = std::unordered_map<std::string, double>;
+using BytesByDisk = std::unordered_map<std::string, double>;
 
 // What a job takes on the workers' disks, as last counted.
 struct KeptBytes {
   std::vector<DatasetId> counted;  // its snapshots and records, sorted
-  BytesByHost by_host;             // of those
+  BytesByDisk by_disk;             // of those
   double save_bytes = 0;           // of one copy of a save
   // For each byte of a new dataset. It is counted when first needed after the placements change.
-  mutable std::optional<BytesByHost> spread;
-  double recounted_at = kLongAgo;  // when `by_host` was last counted from nothing
+  mutable std::optional<BytesByDisk> spread;
+  double recounted_at = kLongAgo;  // when `by_disk` was last counted from nothing
   bool has_moved = false;          // a counted dataset has been repaired since then
   double looked_at = kLongAgo;
   std::optional<std::string> complaint;
@@ -277,6 +289,7 @@ struct ShardCare {
   std::set<NodeName> avoided;     // have spoilt one, so others are tried first
   Index setbacks = 0;
   double retry_at = 0;
+  double began = 0;  // the one in flight
 };
 
 // The files that workers have listed of a dataset.
@@ -320,6 +333,7 @@ struct Dataset {
   std::optional<Clearing> clearing;
   double written_at = kLongAgo;  // if in this leader's time
   std::set<Rank> to_scrub;
+  std::set<NodeName> lacks_room_on;  // so it cannot be given the code that its goal takes
   // The workers that are to delete it for room. That lapses, and its repairs go on, once
   // Cluster::health_changes is no longer `set_aside_as_of`.
   std::set<NodeName> set_aside_on;
@@ -395,6 +409,13 @@ struct StorageBasis {
   bool operator==(const StorageBasis&) const = default;
 };
 
+// What the workers' failure domains stand for.
+struct Domains {
+  bool are_racks = true;         // or else some are machines within one rack
+  bool share_a_machine = false;  // all workers do
+  Index most_on_a_machine = 1;   // of workers
+};
+
 struct Cluster {
   Index term = 0;
   Index author = 0;  // as in Mark; unlike `term`, it is not used again after a restore
@@ -405,6 +426,7 @@ struct Cluster {
   double clock_lag = 0;  // behind the latest steady date that an earlier leader stored
 
   NameTable<Worker> workers;
+  Domains domains;
   std::map<JobId, Job, NumericOrder> jobs;
   std::map<std::pair<std::string, std::string>, JobId> submissions;  // by user and request id
   std::map<DatasetId, Dataset> datasets;
@@ -432,6 +454,8 @@ struct Cluster {
   bool has_new_failed_links = false;  // that `storage_changes` has yet to count
   Index health_changes = 0;
   double arrived_at = kLongAgo;  // when a worker last joined or returned, unless it keeps failing
+  double floors_counted_at = kLongAgo;
+  double room_wanted_until = kLongAgo;  // a job waits for disk that spare copies take
   bool reschedule = true;
   std::optional<std::string> lack_of_room_for_records;  // why no job may step, if none may
   double winds_down_until = kLongAgo;                   // jobs stop at a save, and none starts

@@ -1,0 +1,106 @@
+#include "cluster/leader/data/floors.hpp"
+
+#include <bit>
+
+#include "cluster/leader/data/shares.hpp"
+#include "cluster/leader/machines/claims.hpp"
+#include "saving/copy.hpp"
+#include "saving/floor.hpp"
+
+namespace millrace::leader {
+namespace {
+
+constexpr double kGapSeconds = 200e-6;  // between two counts, for each worker
+
+struct NextCopies {
+  Index shards = 0;
+  Index fragments = 0;
+};
+using CopiesByWorker = std::unordered_map<const Worker*, NextCopies>;
+
+// Records grow with every step, and each change of a floor costs a letter.
+Index rounded_up(double bytes) {
+  const auto whole = static_cast<Index>(bytes);
+  const auto unit = static_cast<Index>(std::bit_floor(static_cast<std::uint64_t>(whole / 4 + 1)));
+  return ceil_div(whole, unit) * unit;
+}
+
+Index room_of_a_copy(Index shard_bytes, Index data_fragments) {
+  if (shard_bytes == 0) return 0;
+  const Copy whole{.shard_bytes = shard_bytes};
+  return whole.fragment_copy(data_fragments, 0).file_bytes() + kRoomBesideAFile;
+}
+
+void add_next_save(const Cluster& cluster, const Job& job, CopiesByWorker& floors) {
+  const LiveAttempt& run = *job.run;
+  const Index records = rounded_up(records_of_a_rank(job));
+  const auto room_of = [&](Index data_fragments) {
+    return room_of_a_copy(run.estimate.state_bytes, data_fragments) +
+           room_of_a_copy(records, data_fragments);
+  };
+  const Index own = room_of(1);
+  for (const Worker* member : run.members) floors[member].shards += own;
+  for (const Placement& placement : job.placements) {
+    const Index fragment = room_of(std::max<Index>(placement.data_fragments, 1));
+    for (const NodeName& holder : placement.holders)
+      floors[find(cluster.workers, holder)].fragments += fragment;
+  }
+  if (const PlannedTakeover* const plan = plan_in(job.next))
+    for (const auto& [rank, successor] : plan->successors)
+      floors[find(cluster.workers, successor.name)].shards += own;
+}
+
+}  // namespace
+
+void update_floors(Cluster& cluster) {
+  const double gap = kGapSeconds * static_cast<double>(cluster.workers.size());
+  if (cluster.now < cluster.floors_counted_at + gap) return;
+  cluster.floors_counted_at = cluster.now;
+
+  CopiesByWorker floors;
+  bool is_restarting = false;
+  for (const auto& [id, job] : cluster.jobs) {
+    if (job.run) add_next_save(cluster, job, floors);
+    is_restarting =
+        is_restarting || (job.life().has_workers() && (!job.run || job.placements.empty()));
+  }
+  // Any worker may become a holder, and must not find that background work has taken the room.
+  Index holders = 0, fragments = 0;
+  for (const auto& [worker, copies] : floors) {
+    holders += copies.fragments > 0 ? 1 : 0;
+    fragments += copies.fragments;
+  }
+  const Index typical = holders > 0 ? fragments / holders : 0;
+
+  std::unordered_map<std::string, Floor> disks;
+  for (auto& [name, worker] : cluster.workers) {
+    const auto counted = floors.find(&worker);
+    NextCopies next = counted != floors.end() ? counted->second : NextCopies{};
+    if (next.fragments == 0 && !worker.record.drained) next.fragments = typical;
+    // Between two attempts or two leaders a job has no placements, and keeps what it had.
+    const Index had = is_restarting ? std::max(worker.floor_bytes, worker.floor.asked) : 0;
+    const Index bytes = std::max(next.shards + next.fragments, had);
+    worker.floor_bytes = bytes;
+    if (!worker.up()) worker.floor = {};
+    if (bytes == 0 && worker.floor.held == 0) continue;
+    Floor& disk = disks[worker.disk()];
+    disk.asked += bytes;
+    disk.held += worker.floor.held;
+  }
+  for (auto& [name, worker] : cluster.workers) {
+    const Floor* const disk = disks.empty() ? nullptr : find(disks, worker.disk());
+    worker.floors_beside =
+        disk ? Floor{disk->asked - worker.floor_bytes, disk->held - worker.floor.held} : Floor{};
+  }
+}
+
+// Its fragments of others' shards can go elsewhere.
+FloorState floor_for_a_rank(const Job& job, const Worker& worker) {
+  const Index shard = job.run->estimate.state_bytes;
+  if (worker.floor.asked < shard || worker.floor.asked != worker.floor_bytes)
+    return FloorState::unknown;
+  return worker.floor.held + worker.floors_beside.held >= shard ? FloorState::held
+                                                                : FloorState::lacking;
+}
+
+}  // namespace millrace::leader

@@ -1,0 +1,51 @@
+// The room on a node's disk. Its *floor* is the room for the next saves of running jobs. A file
+// holds that, so that other programs cannot take it: its size is what was asked for, and its
+// allocated part is what is held. These take a storage folder, and serve any thread or process.
+#pragma once
+
+#include <functional>
+#include <stdexcept>
+
+#include "base/file.hpp"
+#include "saving/dataset.hpp"
+
+namespace millrace::inline saving {
+
+struct NoRoom : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+// It says nothing of the room for saves.
+struct NoRoomAboveFloor : NoRoom {
+  using NoRoom::NoRoom;
+};
+
+// For a file's name and the list of its blocks. The floor gives this much more than is taken.
+inline constexpr Index kRoomBesideAFile = 32 << 10;
+
+Path floor_path(const Path& folder);
+// The file that the next save's shard overwrites: a dead save's, or one made for the purpose. Its
+// pages are already in the cache, and on a virtual machine new ones can take ten times as long. It
+// counts towards the floor.
+Path spare_path(const Path& folder);
+
+// How much of a disk's `free` bytes copies may take.
+Index room_for_copies(Index free, Index capacity);
+Index room_for_copies(const Path& folder);
+
+// False only if the disk is full: a file system that cannot allocate room works without.
+bool allocate(const File& file, Index bytes);
+
+// Calls `take`, which returns whether it could allocate so many bytes, if there is room for them.
+// Otherwise it throws NoRoom, which names `what` they are for.
+void take_room(const Path& folder, Index bytes, WriteClass purpose, std::string_view what,
+               const std::function<bool()>& take);
+
+// Holds as much of `asked` as fits, and returns how much that is.
+Index hold_floor(const Path& folder, Index asked);
+// Deletes a file or a folder. What that frees goes to the floor first, however full the disk is.
+void remove_for_floor(const Path& folder, const Path& path);
+
+// The bytes that the floor and the spare take.
+Index bytes_set_aside(const Path& folder);
+
+}  // namespace millrace::inline saving

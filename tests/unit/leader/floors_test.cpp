@@ -1,0 +1,101 @@
+// Workers hold the room for running jobs' next saves, on disks that count their bytes.
+#include <gmock/gmock.h>
+
+#include "leader/running_job.hpp"
+#include "planning/planner.hpp"
+
+namespace millrace::model {
+namespace {
+
+Index floors_of(const World& world) {
+  Index bytes = 0;
+  for (const auto& [name, machine] : world.machines.all) bytes += machine.floor.held;
+  return bytes;
+}
+
+TEST(Floors, AJobSavesThoughOtherProgramsFillEveryDiskAndHoldsNothingOnceItHasEnded) {
+  World world(12, 1);
+  world.machines.counts_bytes = true;
+  const JobId job = world.submit(small_case(4, 400));
+  world.run_until([&] { return world.seen[job].saved_step >= 20; }, 30);
+  world.run_for(1.5);
+  for (auto& [name, machine] : world.machines.all) machine.foreign_bytes = machine.info.disk_bytes;
+  world.run_for(20);
+  world.replace_leader(2);
+  world.run_until(job, "finished", 120);
+  EXPECT_EQ(world.machines.refused_saves, 0);
+  EXPECT_EQ(world.status(job)["attempt"], 1);
+  EXPECT_EQ(world.status(job)["protection"]["workers"], 3);
+  world.run_for(3);
+  EXPECT_EQ(floors_of(world), 0);
+}
+
+TEST(Floors, ARankDoesNotStartOnADiskThatCannotHoldItsSave) {
+  World world(5, 1);
+  world.run_for(5);
+  world.machine(0).full_until = 1e9;
+  world.machine(0).hides_fullness = true;
+  const JobId job = world.submit(small_case(4, kEndless, 1000));
+  world.run_until([&] { return world.seen[job].step > 0; }, 10);
+  EXPECT_THAT(world.status(job)["nodes"], testing::Not(testing::Contains("w0000")));
+}
+
+// Four workers on one host, and what a rank of their job needs.
+class OneHost : public testing::Test {
+ protected:
+  OneHost() {
+    for (std::uint16_t port = 0; auto& [name, machine] : world_.machines.all)
+      machine.info.storage = {"host", ++port};
+    settings_.resources.min_workers = 4;
+  }
+
+  Reply submit(const std::function<void(WorkerInfo&)>& change) {
+    for (auto& [name, machine] : world_.machines.all) change(machine.info);
+    world_.run_for(3);
+    return world_.ask("submit", "", world_.submission(settings_, "ada").body);
+  }
+
+  World world_{4, 1};
+  Case settings_ = small_case(4, 10);
+  Estimate need_ = estimate(settings_, choose_layout(settings_, 4, {}).value(), {});
+};
+
+TEST_F(OneHost, WorkersShareADiskOnlyIfTheyShareAFileSystem) {
+  const auto on = [&](bool has_its_own) {
+    return submit([&](WorkerInfo& info) {
+      info.disk_bytes = 2 * need_.disk_bytes;
+      info.surroundings.file_system = has_its_own ? info.name : "one";
+    });
+  };
+  EXPECT_EQ(on(false).status, 409);
+  EXPECT_EQ(on(true).status, 200);
+}
+
+TEST_F(OneHost, ALimitOnMemoryIsSharedByTheWorkersThatAreUnderIt) {
+  const auto under = [&](Index ranks_on_host, bool has_its_own) {
+    return submit([&](WorkerInfo& info) {
+      info.memory_bytes = 3 * need_.memory_bytes / 2;
+      info.surroundings.memory_limits = {{"", ranks_on_host * need_.memory_bytes},
+                                         {has_its_own ? info.name : "one", info.memory_bytes}};
+    });
+  };
+  EXPECT_EQ(under(4, false).status, 409);
+  EXPECT_EQ(under(2, true).status, 409);
+  EXPECT_EQ(under(4, true).status, 200);
+}
+
+TEST_F(OneHost, SavesInMemoryCountAsMemory) {
+  const auto beside = [&](Index saves) {
+    return submit([&](WorkerInfo& info) {
+      info.memory_bytes = 4 * (need_.memory_bytes + saves * need_.save_disk_bytes);
+      info.surroundings.is_folder_in_memory = true;
+    });
+  };
+  const Reply refusal = beside(1);
+  EXPECT_EQ(refusal.status, 409);
+  EXPECT_THAT(refusal.body.value("error", ""), testing::HasSubstr("tmpfs"));
+  EXPECT_EQ(beside(4).status, 200);
+}
+
+}  // namespace
+}  // namespace millrace::model

@@ -1,0 +1,89 @@
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include "saving/storage_cluster.hpp"
+#include "small_disk.hpp"
+
+namespace millrace::inline saving::storage {
+namespace {
+
+constexpr Box kBlock{{0, 20}, {0, 20}, {0, 40}};  // its shard takes a quarter of a small disk
+constexpr Index kFloorBytes = 320 << 10;
+
+// The first of two nodes sends whole copies to the second, which has a small disk and a floor.
+class FloorOnASmallDisk : public testing::Test {
+ protected:
+  void SetUp() override {
+    create_folders(folder_);
+    if (!disk_.emplace(folder_).is_mounted()) GTEST_SKIP() << "only root can mount a small disk";
+    cluster_.start({"node00"});
+    cluster_.start({"node01"});
+    holder().hold_floor(kFloorBytes);
+    ASSERT_TRUE(holds_its_floor());
+  }
+
+  Keeper& holder() { return cluster_.keeper("node01"); }
+  static DatasetId save_at(Index step) { return {kSave.job, kSave.attempt, Step(step)}; }
+  bool holds_its_floor() {
+    return eventually([&] {
+      return holder().floor().held == kFloorBytes && bytes_set_aside(folder_) == kFloorBytes;
+    });
+  }
+
+  ProtectResult send(Index step, WriteClass purpose) {
+    std::promise<ProtectResult> result;
+    cluster_.keeper("node00").protect(
+        {.dataset = save_at(step),
+         .record = cluster_.write(save_at(step), Rank(0), kBlock),
+         .directory = cluster_.directory,
+         .purpose = purpose},
+        [&](ProtectResult given) { result.set_value(std::move(given)); });
+    return result.get_future().get();
+  }
+
+  // As another program would.
+  void fill_the_disk() const {
+    const File other(folder_ / "other", O_WRONLY | O_CREAT);
+    while (allocate(other, other.size() + 4096)) continue;
+  }
+
+  StorageCluster cluster_{0};
+  Path folder_ = cluster_.folder("node01");
+  std::optional<SmallDisk> disk_;
+};
+
+TEST_F(FloorOnASmallDisk, OtherProgramsCannotTakeTheRoomOfAnySave) {
+  ASSERT_EQ(send(1, WriteClass::save).error, "");
+  for (Index step = 2; step < 8; ++step) {
+    fill_the_disk();
+    // Its own shards and others' copies take turns.
+    if (step % 2 == 0)
+      cluster_.write(save_at(step), Rank(1), kBlock);
+    else
+      ASSERT_EQ(send(step, WriteClass::save).error, "");
+    holder().remove(save_at(step - 1));
+    ASSERT_TRUE(eventually([&] { return !may_exist(folder_ / save_at(step - 1).text()); }));
+    ASSERT_TRUE(
+        eventually([&] { return bytes_set_aside(folder_) >= kFloorBytes - kRoomBesideAFile; }));
+  }
+}
+
+TEST_F(FloorOnASmallDisk, BackgroundWritesStopAboveItAndMakeNoDiskLookFull) {
+  EXPECT_EQ(send(1, WriteClass::other).error, "");
+  EXPECT_EQ(send(2, WriteClass::other).error, "");
+  const ProtectResult refused = send(3, WriteClass::other);
+  EXPECT_THAT(refused.error, testing::HasSubstr("running jobs' saves"));
+  EXPECT_THAT(refused.full, testing::ElementsAre("node01"));
+  EXPECT_FALSE(holder().is_unwritable());
+  EXPECT_TRUE(holds_its_floor());
+  EXPECT_EQ(send(4, WriteClass::rescue).error, "");
+}
+
+TEST_F(FloorOnASmallDisk, ItIsGivenBackOnceNoJobNeedsIt) {
+  holder().hold_floor(0);
+  EXPECT_TRUE(eventually([&] { return !may_exist(floor_path(folder_)); }));
+  for (Index step = 1; step <= 3; ++step) EXPECT_EQ(send(step, WriteClass::other).error, "");
+}
+
+}  // namespace
+}  // namespace millrace::inline saving::storage
