@@ -25,9 +25,14 @@ x, hence the test of width. Layers end at 5% of their peak, so that exponential 
 is a choice, and was not tuned. A drag that fills an open channel and is wide goes to the bed, since `[canopy]` of the
 whole depth always did.
 
+The first version went by columns alone, and so lost an orchard: a crown is narrower than its tree is tall, and only one of
+its columns has the trunk. Such loose layers now go to a wall if a chain of cells joins them to it. The chain's weakest
+cell must have 5% of their drag, or the tails of smooth maps would join a rotor to the trees beneath it.
+
 What the rule still cannot know:
 
 - A lone crown that is narrower than it is high, and has no drag beneath it, is taken for a rotor.
+- A rotor that is mapped with a dense tower is taken for a tree.
 - Each map is judged alone. A hedge whose upper half is in another map has only its lower half counted.
 - A uniform drag from wall to wall of a closed channel is no wall's, though a `[canopy]` of height 2 is the lower one's.
 - A map stands still when its wall slides. It still counts, or a sliding of 1e-9 would change the figures, but

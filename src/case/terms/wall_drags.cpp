@@ -1,5 +1,7 @@
 #include "case/terms/wall_drags.hpp"
 
+#include <queue>
+
 #include "case/relief.hpp"
 #include "case/scales.hpp"
 #include "case/terms/forces.hpp"
@@ -56,13 +58,15 @@ class Column {
     return found;
   }
 
-  Holder holder_of(Range layer) const {
+  // Nothing if it is loose: it has no holder of its own, and touches neither end of the column.
+  std::optional<Holder> holder_of(Range layer) const {
     const Grid& grid = settings_.grid;
     Index peak = layer.begin;
     for (Index j = layer.begin; j < layer.end; ++j) peak = at(j) > at(peak) ? j : peak;
     if (at(peak) == 0) return kNoWall;
     while (at(layer.begin) < kFringe * at(peak)) ++layer.begin;
     while (at(layer.end - 1) < kFringe * at(peak)) --layer.end;
+    if (const Index mid = layer.begin + layer.size() / 2; at(mid) >= at(peak) / 2) peak = mid;
 
     const double floor =
         grid.y_faces.front() + ground_under(map_, settings_, k_, i_, relief_of(settings_).crest);
@@ -76,21 +80,32 @@ class Column {
     const double middle = (bottom + top) / 2;
     if ((middle < floor / 2 || (stands && is_open)) && is_as_wide_as(top - floor, peak))
       return kLowerWall;
-    return !is_open && middle > roof / 2 && is_as_wide_as(roof - bottom, peak) ? kUpperWall
-                                                                               : kNoWall;
+    if (!is_open && middle > roof / 2 && is_as_wide_as(roof - bottom, peak)) return kUpperWall;
+    return stands ? std::optional(kNoWall) : std::nullopt;
   }
 
  private:
   double at(Index j) const { return drags_[j - planes_.begin]; }
 
-  // Along both x and z, in plane j.
+  // In plane j of another column, or as far above its ground as that plane is here.
+  double beside(Index j, Index k, Index i) const {
+    const Grid& grid = settings_.grid;
+    const double rise =
+        ground_under(map_, settings_, k, i, 0) - ground_under(map_, settings_, k_, i_, 0);
+    if (rise == 0) return map_.at(j, k, i);
+    const double y = std::clamp(grid.y(j) + rise, grid.y(0), grid.y(grid.ny() - 1));
+    const Index there = std::ranges::upper_bound(grid.y_faces, y) - grid.y_faces.begin() - 1;
+    return std::max(map_.at(j, k, i), map_.at(there, k, i));
+  }
+
+  // Along both x and z, from plane j.
   bool is_as_wide_as(double width, Index j) const {
     const auto spans = [&](Index dk, Index di, double cell, Index period) {
       const Index wanted = std::min(static_cast<Index>(std::ceil(width / cell)), period);
       Index cells = 1;
       for (const Index way : {-1, 1})
         for (Index n = way;
-             cells < wanted && map_.at(j, k_ + n * dk, i_ + n * di) >= kFringe * at(j); n += way)
+             cells < wanted && beside(j, k_ + n * dk, i_ + n * di) >= kFringe * at(j); n += way)
           ++cells;
       return cells >= wanted;
     };
@@ -108,6 +123,31 @@ class Column {
 Index place_in(const Box& window, Index j, Index k, Index i) {
   const Index plane = window.y.size() == 1 ? 0 : j - window.y.begin;
   return (plane * window.z.size() + k - window.z.begin) * window.x.size() + i - window.x.begin;
+}
+
+// A loose cell goes to a wall if a chain of cells joins them, none of which is a mere fringe to it.
+// So a trunk holds its crown, and the faint tails of two smooth shapes join nothing.
+void join_loose_cells(const CellMap& map, std::vector<std::optional<Holder>>& holders) {
+  const Box& window = map.window();
+  const std::span<const float> drags = map.values();
+  std::priority_queue<std::pair<float, Index>> reached;  // the chain's weakest drag, and its end
+  for (Index n = 0; n < std::ssize(drags); ++n)
+    if (holders[n].value_or(kNoWall) != kNoWall) reached.emplace(drags[n], n);
+  while (!reached.empty()) {
+    const auto [weakest, from] = reached.top();
+    reached.pop();
+    for (const Shift step : {along(kU), along(kV), along(kW), -along(kU), -along(kV), -along(kW)}) {
+      const Index line = from / window.x.size();
+      const Index j = window.y.begin + line / window.z.size() + step.y;
+      const Index k = wrap(window.z.begin + line % window.z.size() + step.z, map.period().z.size());
+      const Index i = wrap(window.x.begin + from % window.x.size() + step.x, map.period().x.size());
+      if (!window.y.contains(j) || !window.z.contains(k) || !window.x.contains(i)) continue;
+      const Index to = place_in(window, j, k, i);
+      if (holders[to] || drags[to] == 0 || weakest < kFringe * drags[to]) continue;
+      holders[to] = holders[from];
+      reached.emplace(std::min(weakest, drags[to]), to);
+    }
+  }
 }
 
 // For each wall. What lies under the ground drags nothing.
@@ -169,16 +209,20 @@ MILLRACE_JSON(Cover, force, is_linear, side, share, amount, height)
 
 std::vector<Holder> holders_of(const CellMap& drag, const Case& settings) {
   const Box& window = drag.window();
-  std::vector<Holder> holders(window.size(), kNoWall);
+  std::vector<std::optional<Holder>> holders(window.size());
   for (Index k = window.z.begin; k < window.z.end; ++k)
     for (Index i = window.x.begin; i < window.x.end; ++i) {
       const Column column(drag, settings, k, i);
       for (const Range layer : column.layers()) {
-        const Holder holder = column.holder_of(layer);
+        const std::optional<Holder> holder = column.holder_of(layer);
         for (Index j = layer.begin; j < layer.end; ++j) holders[place_in(window, j, k, i)] = holder;
       }
     }
-  return holders;
+  join_loose_cells(drag, holders);
+  std::vector<Holder> settled(holders.size());
+  std::ranges::transform(holders, settled.begin(),
+                         [](std::optional<Holder> own) { return own.value_or(kNoWall); });
+  return settled;
 }
 
 void survey_walls(Case& settings) {

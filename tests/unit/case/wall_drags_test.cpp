@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <numbers>
 
 #include "base/json.hpp"
 #include "case/case_file.hpp"
@@ -66,6 +67,11 @@ TEST(WallDrags, AWallHoldsWhatStandsOnIt) {
     EXPECT_THAT(shares_in(in, fading), are(1, 0));
     const auto crowns = [](double y, double x, double) { return y > 0.2 && y < 0.4 && x < 2; };
     EXPECT_THAT(shares_in(in, crowns), are(1, 0));
+    const auto orchard = [](double y, double x, double z) {
+      const double out = std::hypot(std::remainder(x - 0.05, 1), std::remainder(z - 0.05, 1));
+      return std::hypot(out, y - 0.4) < 0.22 ? 3 : (out < 0.01 && y < 0.4) * 0.5;
+    };
+    EXPECT_THAT(shares_in(in, orchard), are(1, 0));
   }
   const auto reeds = [](double, double, double) { return 1; };
   EXPECT_THAT(shares_in(channel(kOpen), reeds), are(1, 0));
@@ -83,6 +89,10 @@ TEST(WallDrags, NoWallHoldsWhatStandsInTheStream) {
       return std::exp(-std::pow((x - 2) / 0.1, 2) - std::pow(std::hypot(y - 0.35, z - 2) / 0.2, 8));
     };
     EXPECT_THAT(shares_in(in, disc), are(0, 0));
+    const auto faint_trees_and_disc = [&](double y, double x, double z) {
+      return 0.002 * std::exp(-y / 0.02) + 100 * disc(y, x, z);
+    };
+    EXPECT_LT(shares_in(in, faint_trees_and_disc)[0], 0.05);
     const auto slab = [](double y, double, double) { return std::abs(y - 1) < 0.2; };
     EXPECT_THAT(shares_in(in, slab), are(0, 0));
     const auto beside_trees = [](double y, double x, double z) {
@@ -94,7 +104,7 @@ TEST(WallDrags, NoWallHoldsWhatStandsInTheStream) {
   EXPECT_THAT(shares_in(channel(kClosed), porous), are(0, 0));
 }
 
-TEST(WallDrags, TheGroundHoldsASingleTreeOnItsHill) {
+TEST(WallDrags, TheGroundHoldsTheTreesOnItsHill) {
   const Case hill =
       channel(kOpen, "surface = {shape = \"sinusoid\", height = 0.3, spacing = [4, 0]}");
   const auto tree_at = [](double place) {
@@ -104,6 +114,10 @@ TEST(WallDrags, TheGroundHoldsASingleTreeOnItsHill) {
   };
   EXPECT_THAT(shares_in(hill, tree_at(0.05)), are(1, 0));
   EXPECT_THAT(shares_in(hill, tree_at(2.05)), are(0, 0));
+  const auto crowns = [](double y, double x, double /*z*/) {
+    return std::abs(y - 0.15 * (1 + std::cos(std::numbers::pi * x / 2)) - 0.3) < 0.04;
+  };
+  EXPECT_THAT(shares_in(hill, crowns), are(1, 0));
 }
 
 TEST(WallDrags, AForestIsExpectedToHaveTheFrictionOfThatCanopy) {
