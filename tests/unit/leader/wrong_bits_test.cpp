@@ -95,14 +95,11 @@ TEST(WrongBits, ARowThatChangesInItsWorkerCostsOneReturnToTheSave) {
   for (const auto change : {+[](Row& row) { row.dissipation = std::nextafter(row.dissipation, 9); },
                             +[](Row& row) { row.step.value ^= 1024; }}) {
     Stepping run(pinned(2), 0);
-    std::vector<Row>& waiting = run.rank(0).solvers.front().report.rows;
-    run.world.run_until(
-        [&] {
-          return !waiting.empty() && waiting.back().step.value > run.world.seen[run.job].step;
-        },
-        60);
-    waiting.back().put_seal();
-    change(waiting.back());
+    Row next = run.world.store.logs.at(run.job).back();
+    ++next.step;
+    next.put_seal();
+    change(next);
+    run.rank(0).solvers.front().report.rows = {next};
     run.expect_an_undisturbed_end();
     EXPECT_EQ(run.status()["attempt"], 2);
     EXPECT_THAT(run.logs(), HasSubstr("wrong bits on its way"));
