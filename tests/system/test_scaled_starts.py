@@ -129,7 +129,7 @@ def test_a_branch_of_a_flow_that_became_laminar_does_not_run_backwards(
     after = read(cluster.export(child, tmp_path / "child"))
     assert after["u"].min() > 0
     told = json.loads((tmp_path / "child" / "summary.json").read_text())["conversion"]
-    assert told["scale"] == pytest.approx(after["u"].max() / before["u"].max(), rel=1e-6)
+    assert told["scale"] == pytest.approx(np.ptp(after["u"]) / np.ptp(before["u"]), rel=1e-6)
     assert np.abs(after["u"][:, 0, 0] - 1.5 * (1 - after["y"]**2)).max() < 0.02
 
 
@@ -180,13 +180,11 @@ def test_a_seed_moves_a_field_by_at_most_a_thousandth_of_the_bulk_velocity(tmp_p
     assert 1e-4 < max(np.abs(after[name] - before[name]).max() for name in "uvw") < 1e-3
 
 
-@pytest.mark.parametrize("initial, words", [
-    ({}, "phase is not met"), ({"field_time": 0.5}, "exchanged for that of time 0")])
-def test_a_pulsating_field_that_was_saved_again_is_taken_and_told_of(
-        start, tmp_path, initial, words):
+def test_a_pulsating_field_that_was_saved_again_needs_its_time(start, tmp_path):
     tables = {"grid": GRID,
               "flow": {"re_bulk": 500, "pulsation": {"amplitude": 0.1, "period": 2.0}}}
     final_field(tmp_path / "parent", **tables, time={"steps": 10, "dt": 0.05})
     xr.load_dataset(tmp_path / "parent/final.h5", engine="h5netcdf").to_netcdf(
         tmp_path / "start", engine="h5netcdf")
-    assert words in start(**tables, initial=initial)["said"]
+    assert "initial.field_time" in start(2, **tables)
+    assert "the field's phase, 1.571" in start(**tables, initial={"field_time": 0.5})["said"]
