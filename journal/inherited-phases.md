@@ -54,12 +54,19 @@ The largest difference in a velocity between a whole run of 50 steps and a branc
 | Between flat walls | 4e-16 | 2e-6 |
 | Over hills | 3e-7 | 7e-7 |
 
-What is left is the pressure. A start finds it anew, where a run remembers two steps of it. A file has only the
-later one, so a branch from a job does not take them either, and both kinds stay alike.
+What is left is a step's memory: two earlier pressures, and the trend at each turbine's disc. A start finds those anew. A file has no
+more than one pressure, so a branch from a job does not take them either, and both kinds stay alike. Steep ground shows it most, but it stays under the step's own error:
+
+| Ten steps after a branch at step 67 | The branch's difference | That of a run with half the step |
+| --- | --- | --- |
+| A strong tide over a dyke of 2 x 2 cells | 2.2e-3 | 3.2e-3 |
+| Cubes under a steady gradient | 2e-6 | 1.3e-4 |
+| Cubes under a pulsating flow rate | 7e-6 | 2.7e-4 |
 
 ## What stays
 
 Jobs that 0.5.0 accepted keep their `to_phase_0` and `stokes_layers`, which `analysis/bent_start.cpp` applies.
+Over ground, a start without a phase still [keeps its bulk velocity](bugs/ground-stops-a-tides-way-back.md), since an upload that was bent has no mark of that.
 `tests/system/stored/bent` has nine such jobs, with what 0.5.0 made of them. A job that still waited for its parent had no
 conversion, and inherits.
 

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "case/drives.hpp"
 #include "case/ground_steps.hpp"
+#include "case/phases.hpp"
 #include "case/precision.hpp"
 #include "case/pulsed_bulk.hpp"
 #include "case/scales.hpp"
@@ -334,11 +335,12 @@ template <class Real>
 void Integrator<Real>::stop_in_ground() {
   const StageTask task = stage_to_stop_in_ground(history_.time, step_size_.longest());
   measured_ = true;  // since this is not yet the flow of step 0
-  // What has brought a stored start to a pulsation's phase was added to the ground too. The fluid
-  // must take that part over, as it does under a flow rate. That is never more than the swing. But
-  // new ground stops the flow itself.
+  // A start without a phase may be one that 0.5.0 bent to phase 0, by adding to whole planes. The
+  // fluid must take over the ground's part of that, as it does under a flow rate. That is never
+  // more than the swing. But new ground stops the flow itself.
   const bool keeps_bulk =
       settings.initial.is_stored() && drives_of(settings).pulsation &&
+      origins_of(settings) == Origins{} &&
       has_felt_ground(block, *ground_of(settings), now_.fluctuations[kU], now_.fluctuations[kV]);
   const MeanFlow given = now_.means;
   const double most = keeps_bulk ? range_of_swing(settings, history_.time) : 0;

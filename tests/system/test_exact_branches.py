@@ -12,6 +12,7 @@ from cluster import Cluster, read_rows, read_summary, write_case
 from foreign_fields import read
 from test_maps import write
 from test_starts import ONE_STEP
+from test_stored_data import datasets
 
 GRID = {"size": [2 * np.pi, 2.0, 2.0], "cells": [24, 16, 12], "stretch": 0.0}
 COMMON = {"grid": GRID, "solver": {"scheme": "rk3"}, "resources": {"workers": 1}}
@@ -112,10 +113,24 @@ def test_a_branch_records_the_places_and_phases_that_its_parent_would_have(run):
                 assert cells == pytest.approx(round(cells), abs=1e-9)
                 last = np.roll(last, round(cells), -1)
             assert np.abs(last - wanted["w"][-1]).max() < 1e-9, name
-    for name in "averages_1.h5", "averages_2.h5", "averages_3.h5", "statistics.h5":
+    for name in "averages_1.h5", "averages_2.h5", "averages_3.h5":
         with h5py.File(child / name) as found, h5py.File(whole / name) as wanted:
             for mean in "u_mean", "w_mean":
                 assert np.abs(found[mean][:] - wanted[mean][:]).max() < 1e-6, (name, mean)
+
+
+def test_a_branch_takes_the_same_swing_out_of_its_statistics(run):
+    def statistics(name, steps, time, **more):
+        out = run(name, steps, **tables, statistics={"start_time": time, "every_steps": 1}, **more)
+        return datasets(out["out"] / "statistics.h5")
+
+    tables = FLOWS["walls that swing and slide"]
+    whole = statistics("whole", 233, 0.67)
+    child = statistics("child", 200, 0.01, initial=run("parent", 33, **tables)["job"])
+    names = [name for name in whole if name.startswith(("walls/", "wall_units/moments/"))]
+    assert len(names) > 10
+    for name in names:
+        np.testing.assert_allclose(child[name], whole[name], 1e-4, 1e-6, err_msg=name)
 
 
 def test_a_phase_that_is_given_holds_and_is_passed_on(run):
