@@ -195,7 +195,7 @@ def test_a_parent_that_is_laminar_by_descent_is_converted_as_a_laminar_one(run):
     pushed = {"flow": {"viscosity": 2e-4, "pressure_gradient": 6e-4}}
     first = run("first", 1, **pushed, initial={"kind": "laminar"})
     second = run("second", 1, **pushed, initial=first["job"])
-    for kind in "job", "file":
+    for kind in "file", "job":
         child = run(kind, ONE_STEP, flow={"viscosity": 2e-4, "bulk_velocity": 2.0},
                     initial=second[kind])
         assert read_summary(child["out"])["conversion"]["scale"] == pytest.approx(2, rel=1e-9)

@@ -119,7 +119,7 @@ void add_features(int trial, Case& settings) {
   if (trial % 3 != 0) settings.walls.bottom_velocity = {0.2, -0.1};
   if (trial % 4 == 1) settings.walls.top_velocity = {-0.1, 0.3};
   if (trial % 5 < 3) settings.walls.oscillation = {0.3, 2, (trial % 5) * 2 * M_PI / grid.lx};
-  if (trial % 9 < 5) settings.own.edit<Origins>().given = {0.7, -2.1};
+  if (trial % 9 < 5) settings.own.edit<Origins>() = {{0.7, -2.1}, {.first_x = 0.3 * grid.dx()}};
   if (trial % 7 < 4) settings.flow.rotation = {0.1, -0.2, 0.3};
   if (trial % 7 == 0) {
     settings.flow.geostrophic_wind = {0.9, 0.2};
