@@ -1,6 +1,8 @@
 """A message between solvers, or an upload, that is damaged on its way."""
+import contextlib
 import os
 import re
+import struct
 import subprocess
 from pathlib import Path
 
@@ -80,3 +82,21 @@ def test_a_flip_as_a_start_is_read_reaches_no_job(start_cluster, case, library, 
     for read in range(reads.stat().st_size):
         is_harmless = final_w(reads.stat().st_size + read + 1) in (None, calm)
         assert is_harmless, read
+
+
+def test_a_row_that_changes_in_the_leader_is_read_again(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=1)
+    job = cluster.submit(case(time={"steps": 20}))
+    cluster.wait_for(job)
+    calm = read_rows(cluster.export(job, tmp_path / "calm"))
+    value, flips = struct.pack("d", calm[9]["dissipation"]), 0
+    process = Path("/proc", str(cluster.nodes(role="coordinator")[0]["pid"]))
+    with open(process / "mem", "r+b", buffering=0) as memory:
+        for span in re.findall(r"(\w+)-(\w+) rw-p", (process / "maps").read_text()):
+            begin, end = (int(address, 16) for address in span)
+            with contextlib.suppress(OSError):  # it has been given back
+                held = os.pread(memory.fileno(), end - begin, begin) if end - begin < 2**28 else b""
+                for copy in re.finditer(re.escape(value), held):
+                    flips += os.pwrite(memory.fileno(), bytes([value[0] ^ 1]), begin + copy.start())
+    assert flips > 0
+    assert read_rows(cluster.export(job, tmp_path / "after")) == calm
