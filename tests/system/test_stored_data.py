@@ -67,6 +67,16 @@ def assert_holds(path, old_path, tolerance, names=None, mended={}):
             np.testing.assert_allclose(new[name], old[name], 0, max(allowed) * scale, err_msg=name)
 
 
+def assert_went_on(path, old_path):
+    """A field or a series, of a job that was stored at step 40. Earlier releases wrote p as it was
+    half a step before, so only the records that they took themselves have the same."""
+    assert_holds(path, old_path, 2e-6, mended={"^p$": 4e-3})
+    with h5py.File(path) as new, h5py.File(old_path) as old:
+        if "step" in old and "p" in old:
+            theirs = old["step"][()] <= 40
+            np.testing.assert_allclose(new["p"][()][theirs], old["p"][()][theirs], 0, 2e-6)
+
+
 def assert_same_results(new, old, count):
     files = [path.relative_to(old) for path in old.rglob("*.h5")]
     assert len(files) == count
@@ -154,11 +164,13 @@ def test_a_stored_run_goes_on_as_its_own_build_would_have(stored):
             assert [row[name] for row in rows] == pytest.approx(
                 [row[name] for row in reference], rel=1e-4)
     # The two releases' steps differ by their errors in time.
-    assert_holds(stored / "run" / "final.h5", stored / "reference" / "final.h5", 2e-6)
+    assert_went_on(stored / "run" / "final.h5", stored / "reference" / "final.h5")
     assert_holds(stored / "run" / "statistics.h5", stored / "reference" / "statistics.h5", 1e-7,
                  ["u_mean", "uu", "vv", "ww", "uv", "spectra/x/uu", "budgets/k/production"])
+    assert_holds(stored / "run" / "statistics.h5", stored / "reference" / "statistics.h5", 2e-6,
+                 ["spectra/x/pp"])
     for file in "probes.h5", "planes/x_1.h5", "planes/y_1.h5", "planes/z_1.h5":
-        assert_holds(stored / "run" / file, stored / "reference" / file, 2e-6)
+        assert_went_on(stored / "run" / file, stored / "reference" / file)
     assert [path.name for path in (stored / "run" / "snapshots").glob("*.h5")] == [
         "step_000000015.h5"]
 
@@ -252,7 +264,7 @@ def test_a_stored_pack_goes_on_as_its_own_build_would_have(study, start_cluster)
             [row[name] for row in reference], rel=1e-4), name
     new = cluster.export(job, study / "exported")
     for file in "final.h5", "probes.h5", "planes/x_1.h5", "planes/y_1.h5":
-        assert_holds(new / file, study / "reference" / file, 2e-6)
+        assert_went_on(new / file, study / "reference" / file)
     assert_holds(new / "statistics.h5", study / "reference" / "statistics.h5", 1e-7,
                  ["u_mean", "vv", "uv", "scalars/heat/mean", "scalars/heat/variance"])
 
@@ -272,9 +284,7 @@ def test_stored_exports_are_read_and_added_to(study):
     cluster.command("archive", RUN, "--out", study / "archive")
     (archived,) = (study / "archive").iterdir()
     for file in "probes.h5", "planes/x_1.h5", "planes/y_1.h5":
-        assert_holds(archived / file, study / "reference" / file, 2e-6)
+        assert_went_on(archived / file, study / "reference" / file)
     for part in "1/2", "2/2":
         cluster.export(RUN, study / "parts", "--part", part)
-    with h5py.File(study / "parts" / "final.h5") as new:
-        for name, values in datasets(study / "reference" / "final.h5").items():
-            np.testing.assert_allclose(new[name], values, 0, 2e-6, err_msg=name)
+    assert_went_on(study / "parts" / "final.h5", study / "reference" / "final.h5")
