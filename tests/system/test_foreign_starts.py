@@ -462,6 +462,18 @@ def test_what_a_job_cannot_keep_of_its_start_is_told_and_recorded(
     assert told in said and told in str(changes) if told else changes == []
 
 
+def test_a_branch_is_told_of_a_lost_scalar_and_of_new_ground(start_cluster, case, start, tmp_path):
+    cluster = start_cluster(workers=1)
+    job = cluster.submit(case(**HEATED, time={"steps": 2}))
+    cluster.wait_for(job, "finished")
+    cluster.export(job, tmp_path / "parent")
+    tables = {"grid": GRID, "surface": {"shape": "sinusoid", "height": 0.1, "spacing": 2.0}}
+    branch = case(**tables, time={"steps": 1}, initial={"kind": "job", "job": job})
+    for said in (cluster.command("submit", branch).stderr,
+                 start(path="parent/final.h5", **tables)["said"]):
+        assert "has no scalar for its theta" in said and "solid ground is stopped" in said
+
+
 @pytest.mark.parametrize("seed, frame", [(12, 0.0), (24, 0.0), (12, 0.3), (12, 0.02)])
 def test_white_noise_is_no_moving_frame_and_hides_none(start, tmp_path, seed, frame):
     faces = np.tanh(2.0 * np.linspace(-1, 1, 65)) / np.tanh(2.0)

@@ -61,8 +61,8 @@ void check_parent(const Case& parent, const Case& settings) {
   for (const ScalarSettings& scalar : settings.scalars)
     if (const auto name = stored_name_of(scalar, settings, scalar_names(parent)))
       std::erase(unused, *name);
-  for (const std::string& sentence : unused_arrays(unused))
-    remark(fmt::format("The start: {}", text_of({.changes = {sentence}})));
+  for (const auto& lost : {unused_arrays(unused), buried_flow(relief_of(parent), settings)})
+    if (!lost.empty()) remark(fmt::format("The start: {}", text_of({.changes = lost})));
   if (!initial.scale) return;
   try {
     require_right_units(parent.flow.expected_bulk_velocity, settings);

@@ -69,4 +69,9 @@ std::vector<std::string> unused_arrays(const std::vector<std::string>& names) {
                       named < std::ssize(names) ? " and more" : "", named == 1 ? "is" : "are")};
 }
 
+std::vector<std::string> buried_flow(const Relief& own, const Case& settings) {
+  if (!relief_of(settings).exists() || relief_of(settings) == own) return {};
+  return {"Any flow within the case's solid ground is stopped"};
+}
+
 }  // namespace millrace::inline files

@@ -153,6 +153,11 @@ class MapFile {
     if (is_ground || std::ranges::count(kMapsOfForces, name) > 0) return maps_.push_back(name);
     // MATLAB keeps its own records under #refs#.
     if (name.starts_with('#')) return;
+    // Even one number may be meant for a uniform map.
+    static const std::regex of_map("force|drag|source", std::regex::icase);
+    if (std::ranges::count(other.shape, 1) == std::ssize(other.shape) &&
+        std::regex_search(name, of_map))
+      return maps_.push_back(name);
     // A lone number is no axis. xarray keeps one for each dimension that is left out.
     if (other.shape.empty()) return;
     std::erase(other.shape, 1);
@@ -217,7 +222,7 @@ class MapFile {
   }
 
   hdf5::Reader file_;
-  std::vector<std::string> maps_;
+  std::vector<std::string> maps_;                  // with what may be meant for one
   std::array<std::vector<Other>, 3> coordinates_;  // that are named for y, z and x
   std::vector<Other> strangers_;                   // arrays that are neither those nor maps
 };
