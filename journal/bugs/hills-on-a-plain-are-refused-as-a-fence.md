@@ -19,3 +19,5 @@ The maps that are still refused have thin crests that are high, or that stand in
 **Test.** `Ground.AHumpThatJustBreaksALevelFloorIsNoFence`.
 
 **Cost.** A fence of under eight cells passes, as in 0.4.0, if the map has something five times as high.
+
+**Since 0.6.0.** These rules are gone. Such a map passes, or [is asked about](../doubtful-inputs.md) and passes with `heights = "smooth"`.

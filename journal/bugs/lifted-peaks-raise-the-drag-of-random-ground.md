@@ -8,6 +8,6 @@
 
 **Fix.** That was undone.
 
-**Test.** `Ground.RandomRoughnessIsAcceptedAndStaysBilinear`.
+**Test.** `Ground.RandomRoughnessHasNoCliffAndStaysBilinear`.
 
 **Cost.** None.

@@ -21,3 +21,5 @@ For smooth noise it is up to 2.5 times.
 **Still open.** Another model tiled smooth noise 4 x 4, which makes the patches equal, and 9 of 10 seeds were refused. So were 5 of 10 that were smooth over a
 quarter of the box. A floor from the noise's rms would take them, but would also hide more real frames, and a refusal that names its remedy is the lesser harm.
 That was not tried. The tiled case of `test_smooth_noise_is_no_moving_frame_and_hides_none` is expected to fail.
+
+**Since 0.6.0.** The patches are gone, and [the whole profile decides](../doubtful-inputs.md#frames). The tiled case passes.

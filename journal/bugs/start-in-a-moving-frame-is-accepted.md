@@ -19,3 +19,5 @@ are a sound field on coarse cells. `test_a_field_in_a_slow_frame_is_refused` has
 
 No rule can find every frame: it adds a constant, so only the mean profile's end at the wall shows it. On that test's 24 cells, four sound fields
 led to between -0.0058 and 0.0045 there, by polynomials through two to seven planes. Its frame is 0.008, and half of that would lie among them.
+
+**Since 0.6.0.** A field that does not meet its walls [is refused until the case gives its frame](../doubtful-inputs.md#frames), and that test passes.

@@ -19,3 +19,5 @@ The rest were white, Gaussian, fractal and clipped roughness, scattered hemisphe
 and `TheCornerOrTheTipOfAThickBodyIsNoPost` the other side.
 
 **Cost.** None in a step.
+
+**Since 0.6.0.** These rules are gone, and [the case is asked](../doubtful-inputs.md).

@@ -20,3 +20,5 @@ and [raised the drag of roughness](lifted-peaks-raise-the-drag-of-random-ground.
 **Left.** A stored job keeps its leaking fence. A post or a short fence among roughness, or a low one, passes for roughness.
 To refuse those would refuse every random map, and to lift them is the first fix again. A stored job must go on over the ground that it had.
 The two `Ground.KnownIssue...` tests are expected to fail.
+
+**Since 0.6.0.** These rules are gone. [The case says](../doubtful-inputs.md) whether such heights are smooth or blocks, and a block of one cell holds the flow.
