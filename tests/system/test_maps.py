@@ -185,7 +185,8 @@ def test_a_cluster_names_every_key_that_a_map_needs_at_once(start_cluster, case,
     cluster.command("submit", file, *(f"--set=surface.{key}={keys[key]}" for key in keys))
 
 
-@pytest.mark.parametrize("table, unused", [("surface", "force_x, trees"), ("forces", "drag, height")])
+@pytest.mark.parametrize("table, unused", [
+    ("surface", "force_x, trees"), ("forces", "drag, height")])
 def test_a_map_that_no_table_reads_is_told_of(case, tmp_path, table, unused):
     maps = {"height": np.full((24, 32), 0.1), "force_x": Y}
     path = write(tmp_path / "a.h5", **maps)
