@@ -38,3 +38,4 @@ are in `test_foreign_starts.py`, `test_scaled_starts.py` and `test_cans_starts.p
 | A scalar whose wall flux has died away has values of 1e10 in wall units | No bug. Its unit is that flux, and the ratio grows smoothly as the flux fades, so no limit would part the true ones from the rest |
 | With a pulsation and 34 windows, an average that keeps x and z has errors of 9 to 11 times the scatter of 22 seeds | Open; they err on the safe side. Its four slots less the fit leave one degree of freedom, and [Student's factor is then 7](../bugs/pulsed-map-loses-its-errors.md). Narrower errors need more slots, which changes the saves, or the scatter of neighbouring places, which needs a new survey of their cover |
 | A laminar wake at Re_b 101 under a pulsation of 200% is "still changing" in 17 windows of 4.7 | Seen. It is rightly not converged, but the reason should be that it has too few windows. The harmonics, which stay in, may pass for a drift |
+| A steady flow at Re_b 3 over a map of drag, on a moving grid, is "Converged." and not laminar | Open. With three samples in a turnover, the map's passage over the cells probably shakes `vv` by more than a frozen flow's limit. The figures are right. `Features/Laws...drag` has the case |

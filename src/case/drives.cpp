@@ -66,10 +66,11 @@ bool Drives::acts(const Case& settings) {
 terms::Traits Drives::traits(const Case& settings) {
   const auto& [bottom, top] = drives_of(settings).walls;
   const bool together = settings.walls.open || bottom == top;
-  return {.mirrors = together,
-          .no_cross_flow = !(bottom && (*bottom)[1].varies()) && !(top && (*top)[1].varies()),
-          .stress_along_x = together && !(bottom && (*bottom)[1].varies()),
-          .smooth = true};
+  return terms::Traits::of_uniform(
+      {.mirrors = together,
+       .no_cross_flow = !(bottom && (*bottom)[1].varies()) && !(top && (*top)[1].varies()),
+       .stress_along_x = together && !(bottom && (*bottom)[1].varies()),
+       .smooth = true});
 }
 
 terms::Limits Drives::limits(const Case& settings) {

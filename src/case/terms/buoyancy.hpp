@@ -13,11 +13,11 @@ class Buoyancy {
   static bool acts(const Case& settings) { return is_buoyant(settings); }
   // A mirror turns over gravity.
   static Traits traits(const Case& settings) {
-    Traits traits{.mirrors = true,
-                  .no_cross_flow = true,
-                  .stress_along_x = true,
-                  .steady_mean = true,
-                  .smooth = !(convective_speed(settings) > 0)};
+    Traits traits = Traits::of_uniform({.mirrors = true,
+                                        .no_cross_flow = true,
+                                        .stress_along_x = true,
+                                        .steady_mean = true,
+                                        .smooth = !(convective_speed(settings) > 0)});
     for (std::size_t n = 0; n < settings.scalars.size(); ++n)
       traits.odd_scalars[n] = settings.scalars[n].buoyancy != 0;
     return traits;

@@ -29,7 +29,8 @@ class Canopy {
 
   static bool acts(const Case& settings) { return settings.canopy.drag != 0; }
   static Traits traits(const Case& /*settings*/) {
-    return {.no_cross_flow = true, .stress_along_x = true, .steady_mean = true, .pulls_wall = true};
+    return Traits::of_uniform(
+        {.no_cross_flow = true, .stress_along_x = true, .steady_mean = true, .pulls_wall = true});
   }
   static Limits limits(const Case& settings) { return {.drag = settings.canopy.drag}; }
 

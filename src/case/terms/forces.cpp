@@ -119,9 +119,9 @@ KeyTable Forces::keys() {
 
 // A pattern that varies along both x and z may be oblique, and then turns the flow.
 Traits Forces::traits(const Case& settings) {
-  Traits traits{.steady_mean = true,
-                .pulls_wall = !wall_survey_of(settings).covers.empty(),
-                .is_local = true};
+  Traits traits = Traits::of_uniform({.steady_mean = true,
+                                      .pulls_wall = !wall_survey_of(settings).covers.empty(),
+                                      .is_local = true});
   bool turns = false;
   for (const MappedForce& force : of(settings)) {
     traits.steady_mean &= !force.factor.varies();

@@ -45,11 +45,11 @@ class Rotation {
   // A mirror turns over a rotation about x or z. One about y allows an inertial oscillation.
   static Traits traits(const Case& settings) {
     const auto [x, y, z] = settings.flow.rotation;
-    return {.mirrors = x == 0 && z == 0,
-            .no_cross_flow = x == 0 && y == 0,
-            .stress_along_x = y == 0,
-            .steady_mean = y == 0,
-            .smooth = true};
+    return Traits::of_uniform({.mirrors = x == 0 && z == 0,
+                               .no_cross_flow = x == 0 && y == 0,
+                               .stress_along_x = y == 0,
+                               .steady_mean = y == 0,
+                               .smooth = true});
   }
   static Limits limits(const Case& settings) { return {.frequency = rotation_rate(settings)}; }
 

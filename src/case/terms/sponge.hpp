@@ -40,7 +40,8 @@ class Sponge {
 
   static bool acts(const Case& settings) { return settings.own.of<Settings>().rate != 0; }
   static Traits traits(const Case& /*settings*/) {
-    return {.no_cross_flow = true, .stress_along_x = true, .steady_mean = true, .smooth = true};
+    return Traits::of_uniform(
+        {.no_cross_flow = true, .stress_along_x = true, .steady_mean = true, .smooth = true});
   }
   static Limits limits(const Case& settings) {
     return {.damping = settings.own.of<Settings>().rate};

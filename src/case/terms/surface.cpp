@@ -216,6 +216,7 @@ Traits Surface::traits(const Case& settings) {
           .stress_along_x = !turns,
           .steady_mean = true,
           .pulls_wall = true,
+          .takes_momentum = false,
           .tied_in_x = along_x,
           .tied_in_z = along_z};
 }

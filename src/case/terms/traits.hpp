@@ -10,9 +10,15 @@
 
 namespace millrace::inline cases::terms {
 
-// The first five are claims, so one that is left out costs time or statistics, and never an answer.
+// Each default is safe but for `pulls_wall` and `is_local`, which go with a term's formula. So a
+// trait that is left out costs time or statistics, and never an answer.
 struct Traits {
-  static Traits of_nothing() { return {true, true, true, true, true}; }
+  static Traits of_nothing() { return of_uniform({true, true, true, true, true}); }
+  // Of what is alike all along the walls, and takes no momentum that their stress does not count.
+  static Traits of_uniform(Traits others) {
+    others.takes_momentum = others.tied_in_x = others.tied_in_z = false;
+    return others;
+  }
 
   // It is its own image in the plane midway between the walls, if the `odd_scalars` are odd there.
   bool mirrors = false;
@@ -21,12 +27,12 @@ struct Traits {
   bool steady_mean = false;     // it does not keep the planes' means moving
   bool smooth = false;          // it makes no strong small eddies, which need finely rounded ghosts
   std::array<bool, kMostScalars> odd_scalars{};
-  bool pulls_wall = false;      // a wall takes its reaction, which counts in that wall's stress
-  bool takes_momentum = false;  // it pushes or drags the fluid, and no wall's stress counts that
-  bool is_local = false;        // its mean force has sums of its own in the saved statistics
+  bool pulls_wall = false;     // a wall takes its reaction, which counts in that wall's stress
+  bool takes_momentum = true;  // it pushes or drags the fluid, and no wall's stress counts that
+  bool is_local = false;       // its mean force has sums of its own in the saved statistics
   // It varies along that axis in the walls' frame, and so ties the flow to its place.
-  bool tied_in_x = false;
-  bool tied_in_z = false;
+  bool tied_in_x = true;
+  bool tied_in_z = true;
 };
 
 // What a term asks of every step of a case.

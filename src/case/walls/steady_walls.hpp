@@ -33,11 +33,12 @@ class SteadyWalls {
   static terms::Traits traits(const Case& settings) {
     const WallSettings& walls = settings.walls;
     const bool together = sliding_velocity(settings) == InPlane{};
-    return {.mirrors = together,
-            .no_cross_flow = walls.bottom_velocity[1] == 0 && walls.top_velocity[1] == 0,
-            .stress_along_x = together,
-            .steady_mean = true,
-            .smooth = true};
+    return terms::Traits::of_uniform(
+        {.mirrors = together,
+         .no_cross_flow = walls.bottom_velocity[1] == 0 && walls.top_velocity[1] == 0,
+         .stress_along_x = together,
+         .steady_mean = true,
+         .smooth = true});
   }
 
   SteadyWalls(const Case& settings, Range /*x*/) : settings_(&settings) {}

@@ -49,8 +49,9 @@ class WallWave {
   }
 
   static bool acts(const Case& settings) { return settings.walls.oscillation.has_value(); }
+  // It does not count as tied in x, since a start can move it along by its phase.
   static terms::Traits traits(const Case& /*settings*/) {
-    return {.mirrors = true, .stress_along_x = true, .smooth = true};
+    return terms::Traits::of_uniform({.mirrors = true, .stress_along_x = true, .smooth = true});
   }
   static terms::Limits limits(const Case& settings) {
     return {.drive_frequency = std::abs(wave_frequency_in_frame(settings))};

@@ -172,6 +172,8 @@ class Subject {
     const MemorySave end = branch_of(settings_, save, child, kSteps - kStepsToBranch);
     const double distance = first_x_at(settings_, save.field.time) - first_x_at(child, 0);
     const Move passed{std::lround(distance / settings_.grid.dx())};
+    EXPECT_NEAR(distance / settings_.grid.dx(), static_cast<double>(passed.along_x), kRounding)
+        << "A branch's cells are not where its parent's were";
     expect_within(5e-4, "a branch goes on as its parent did",
                   moved(without(only(figures_, {"field/"}), {"field/p"}), passed),
                   fields_of(child, end));
@@ -183,7 +185,6 @@ class Subject {
                  .size > kRounding;
     };
     const terms::Traits traits = terms::traits_of(settings_);
-    // A wave on the walls does not count as tied, since a start can move it along by its phase.
     EXPECT_TRUE(traits.tied_in_x || has_wall_wave(settings_) || !minds({.along_x = 3}));
     EXPECT_TRUE(traits.tied_in_z || !minds({.along_z = 5}));
   }
