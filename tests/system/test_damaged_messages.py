@@ -84,6 +84,15 @@ def test_a_flip_as_a_start_is_read_reaches_no_job(start_cluster, case, library, 
         assert is_harmless, read
 
 
+def test_a_flip_as_a_map_is_read_is_found(case, library, tmp_path):
+    write_field(tmp_path / "map.h5", {"linear_drag": [0.1234567] + [0.0] * 23})
+    path = case(grid=GRID, forces=[{"path": "map.h5"}])
+    env = {**os.environ, "LD_PRELOAD": library("flip_a_read"), "READS": str(tmp_path / "reads")}
+    millrace("plan", path, env={**env, "FLIP_AT": "0"})
+    first = str((tmp_path / "reads").stat().st_size + 1)
+    assert "two readings" in millrace("plan", path, env={**env, "FLIP_AT": first}, status=1).stderr
+
+
 def test_a_row_that_changes_in_the_leader_is_read_again(start_cluster, case, tmp_path):
     cluster = start_cluster(workers=1)
     job = cluster.submit(case(time={"steps": 20}))

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "case/case_file.hpp"
 #include "cli/text.hpp"
+#include "cluster/client/upload.hpp"
 #include "files/import/map_file.hpp"
 
 namespace millrace::inline cli {
@@ -38,6 +39,7 @@ CaseInput case_of_text(const Path& path, const std::string& text, std::optional<
                        std::optional<std::string_view> original, std::string_view begun) {
   const Grid grid = parse_grid(text, original.value_or(text), path.string());
   std::map<Path, std::vector<std::string_view>> used;  // the names that are read of each file
+  bool is_first_reading = true;
   const auto read = [&](const std::string& given, std::span<const std::string_view> names) {
     try {
       NamedMaps maps = read_map_file(named_by(path, given), names, grid);
@@ -46,7 +48,7 @@ CaseInput case_of_text(const Path& path, const std::string& text, std::optional<
     } catch (const std::runtime_error& error) {
       NamedMaps held = maps_held_in(begun, given, names);
       if (held.empty()) throw;
-      if (std::filesystem::exists(named_by(path, given)))
+      if (is_first_reading && std::filesystem::exists(named_by(path, given)))
         remark(
             fmt::format("Warning: the job keeps the maps that it began with, but a new one could "
                         "not use {}: {}",
@@ -55,6 +57,8 @@ CaseInput case_of_text(const Path& path, const std::string& text, std::optional<
     }
   };
   const std::string whole = with_maps(text, path.string(), read);
+  is_first_reading = false;
+  if (with_maps(text, path.string(), read) != whole) refuse_two_readings("the case's maps");
   CaseInput input{path, whole, workers,
                   parse_edited_case(whole, original.value_or(text), path.string())};
   for (const auto& [file, names] : used)

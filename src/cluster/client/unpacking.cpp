@@ -130,7 +130,8 @@ class Unpacking {
     if (datasets > 0) send_dataset(0);
     for_each_in_lanes(1, datasets, datasets_at_once(), [&](Index number) { send_output(number); });
     source_.for_each_run_of_rows([&](ByteView rows) {
-      ask("rows", {{"rows", Json::binary({rows.begin(), rows.end()})}});
+      ask("rows",
+          {{"checksum", checksum(rows)}, {"rows", Json::binary({rows.begin(), rows.end()})}});
     });
   }
 

@@ -312,10 +312,11 @@ void send_slabs(Transfer& transfer, const std::string& upload, std::span<const S
   });
 }
 
-void refuse_two_readings() {
+void refuse_two_readings(std::string_view what) {
   fail(
-      "two readings of the start's file differ, so either it is being changed or this machine gave "
-      "wrong bits; run this again");
+      "two readings of {} differ, so either a file is being changed or this machine gave wrong "
+      "bits; run this again",
+      what);
 }
 
 Uploaded upload_field(const Client& client, const StartField& field, const UploadOptions& options) {

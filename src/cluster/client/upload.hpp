@@ -42,6 +42,6 @@ struct Uploaded {
 // the same.
 Uploaded upload_field(const Client& client, const StartField& field, const UploadOptions& options);
 
-[[noreturn]] void refuse_two_readings();
+[[noreturn]] void refuse_two_readings(std::string_view what = "the start");
 
 }  // namespace millrace::inline client

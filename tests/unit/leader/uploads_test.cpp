@@ -246,6 +246,15 @@ TEST_F(Unpacking, AFinishedJobThatCannotFitIsRefusedAndLeavesNothing) {
   EXPECT_EQ(world.leader().queue().size(), 1);
 }
 
+TEST_F(Unpacking, RowsThatHaveChangedOnTheirWayAreRefused) {
+  send_part(2);
+  Json rows{{"job", job}, {"rows", Json::binary(pack->rows)}, {"checksum", checksum(pack->rows)}};
+  for (const int status : {400, 200}) {
+    rows["rows"].get_binary().at(8) ^= 1;
+    EXPECT_EQ(world.ask("unpack", "rows", rows).status, status);
+  }
+}
+
 TEST_F(Unpacking, APartThatIsDoneOutlastsTheLeaderAndEveryDiskInTurn) {
   EXPECT_EQ(run_part(2)["missing"], Json::array({1}));
   world.replace_leader(1);

@@ -101,9 +101,13 @@ DatasetId id_in(const Job& job, DatasetId id) {
   return id;
 }
 
-void add_rows(Cluster& cluster, Job& job, ByteView packed) {
+void add_rows(Cluster& cluster, Job& job, const Json& body) {
+  const ByteView packed = body.at("rows").get_binary();
   std::vector<Row> rows;
   unpack_rows(packed, rows);
+  // Only now, when they have their seals.
+  if (const auto sum = field<std::uint64_t>(body, "checksum"); sum && *sum != checksum(packed))
+    fail<BadInput>("the rows got wrong bits on their way; run this again");
   for (Step last = job.log.end(); const Row& row : rows)
     if (!is_finite(row) || (row.step > last && row.step != ++last))
       fail<BadInput>("the row of step {} is out of order, or not finite", row.step);
@@ -242,7 +246,7 @@ Json carry_out(Cluster& cluster, const Request& request) {
     return open_packed_dataset(cluster, request.user, std::move(plan));
   }
   if (stage != "rows") throw Rejection(404, fmt::format("unpacking has no stage {}", stage));
-  add_rows(cluster, *job, request.body.at("rows").get_binary());
+  add_rows(cluster, *job, request.body);
   return Json::object();
 }
 
