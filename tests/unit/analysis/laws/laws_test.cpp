@@ -232,7 +232,7 @@ void a_steady_flow_has_no_variance(const Settled& flow) {
       const auto [least, most] = std::minmax_element(plane, plane + kNx * kNz);
       spread = std::max(spread, *most - *least);
     }
-    const double rms = std::sqrt(largest(flow.figures.at("average/" + name + name)));
+    const double rms = std::sqrt(largest(flow.figures.at(fmt::format("average/{0}{0}", name))));
     EXPECT_LT(rms, 0.01 * (spread + 0.01)) << "A steady flow has a variance of " << name;
   }
 }

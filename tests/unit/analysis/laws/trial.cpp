@@ -1,7 +1,6 @@
 #include "analysis/laws/trial.hpp"
 
 #include <numbers>
-#include <ranges>
 
 #include "analysis/averaged.hpp"
 #include "analysis/converted.hpp"
@@ -70,7 +69,8 @@ std::vector<double> Move::of(const std::vector<double>& field, std::string_view 
   const bool is_w = name == "w" || name == "field/w";
   std::vector<double> moved(field.size());
   const View into = View::packed(moved.data(), kCells);
-  for (auto value = field.begin(); Index j : std::views::iota(Index{0}, kNy))
+  auto value = field.begin();
+  for (Index j = 0; j < kNy; ++j)
     for (Index k = 0; k < kNz; ++k)
       for (Index i = 0; i < kNx; ++i)
         into(j,
