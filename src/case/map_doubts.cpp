@@ -33,26 +33,38 @@ struct HeightLines {
   double at(Index line, Index cell) const {
     return axis == 'x' ? map.at(0, line, cell) : map.at(0, cell, line);
   }
-  // The size of the step to that cell from the one before. That to cell 0 crosses the map's edge.
-  double step(Index line, Index cell) const {
-    return std::abs(at(line, cell) - at(line, cell - 1));
+  // The step to that cell from the one before. That to cell 0 crosses the map's edge.
+  double rise(Index line, Index cell) const { return at(line, cell) - at(line, cell - 1); }
+  double step(Index line, Index cell) const { return std::abs(rise(line, cell)); }
+  // Whether that step is far steeper than the next `beside` on either side.
+  bool is_upright(Index line, Index cell, Index beside) const {
+    constexpr double kFarSteeper = 2;
+    for (Index n = 1; n <= beside; ++n)
+      if (kFarSteeper * std::max(step(line, cell - n), step(line, cell + n)) >= step(line, cell))
+        return false;
+    return true;
   }
 };
 
-// Whether the step across the edge is far steeper than the ground beside it, and is not the side
-// of a block or of a tooth that has its like further along the line.
+// Whether the step across the edge is upright, and is not the side of a block or of a tooth. The
+// other sides of a line's blocks make up for that step, and those of its teeth all repeat it.
 bool breaks_off(const HeightLines& heights, Index line) {
   constexpr Index kCellsBeside = 3;
-  constexpr double kFarSteeper = 2, kAlike = 0.1;
-  const double across = heights.step(line, 0);
-  const Index period = heights.period();
+  constexpr double kAlike = 0.1;
+  if (!heights.is_upright(line, 0, std::min(kCellsBeside, heights.period() - 1))) return false;
+  const double across = heights.rise(line, 0), slight = kAlike * std::abs(across);
+  double left_over = across, tallest = 0;
+  bool all_repeat = true;
   for (Index cell = std::max<Index>(heights.cells().begin, 1);
-       cell < std::min(heights.cells().end + 1, period); ++cell) {
-    const double step = heights.step(line, cell);
-    if (std::abs(step - across) <= kAlike * across) return false;
-    if (std::min(cell, period - cell) <= kCellsBeside && kFarSteeper * step >= across) return false;
+       cell < std::min(heights.cells().end + 1, heights.period()); ++cell) {
+    const double rise = heights.rise(line, cell);
+    if (std::abs(rise) <= slight || !heights.is_upright(line, cell, 1)) continue;
+    left_over += rise;
+    tallest = std::max(tallest, std::abs(rise));
+    all_repeat = all_repeat && std::abs(rise - across) <= slight;
   }
-  return true;
+  // The low steps of a terraced slope make up for its cliff too.
+  return 2 * tallest < std::abs(across) || (std::abs(left_over) > slight && !all_repeat);
 }
 
 // The highest step of a cliff along the edge, or 0. Roughness breaks off on a few lines by chance,

@@ -409,6 +409,22 @@ TEST(Ground, EdgesThatDoNotMeetAreAskedAbout) {
   });
 }
 
+TEST(Ground, ACliffIsNotHiddenByAStepOfItsSize) {
+  const std::vector<Heights> maps{
+      // A slope under a building, under a hill's side, and in terraces.
+      [](double, double i) { return 0.01 * i + (i >= 8 && i < 14 ? 0.23 : 0); },
+      [](double, double i) { return 0.002 * i + std::max(0.0, 0.24 - 0.046 * std::abs(i - 12)); },
+      [](double, double i) { return 0.02 * std::floor(i / 2) + (i >= 9 && i < 15 ? 0.22 : 0); },
+      [](double, double i) { return 0.05 * std::floor(i / 4); }};
+  for (int n = 0; const Heights& height : maps)
+    EXPECT_THAT(doubt_of(height), HasSubstr("do not meet along x.")) << n++;
+}
+
+TEST(Ground, BlocksOfUnlikeHeightsHaveNoCliff) {
+  constexpr std::array kHeights{0.3, 0.05, 0.2, 0.13, 0.37, 0.0};
+  EXPECT_EQ(doubt_of([&](double, double i) { return kHeights.at(std::size_t(i) / 4); }), "");
+}
+
 TEST(Ground, ATaperJoinsTheEdgesAndLeavesTheRest) {
   const auto height = [](double k, double i) { return 0.01 * i + 0.02 * k; };
   const Case settings = over_heights(height, "taper = [0.5, 0.25]");
