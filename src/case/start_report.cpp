@@ -8,6 +8,7 @@
 #include "base/json.hpp"
 #include "case/drives.hpp"
 #include "case/scales.hpp"
+#include "case/unused_start.hpp"
 #include "grid/resampling.hpp"
 #include "grid/start_grid.hpp"
 
@@ -96,6 +97,15 @@ void tell_of_grid(const Grid& from, const Grid& to, Sentences& changes) {
   tell('z', {from.nz, from.lz}, {to.nz, to.lz});
 }
 
+void tell_of_unused(const Case& parent, const Case& child, Sentences& changes) {
+  const std::vector<std::string> stored = scalar_names(parent);
+  std::vector<std::string> unused = stored;
+  for (const ScalarSettings& scalar : child.scalars)
+    if (const auto name = stored_name_of(scalar, child, stored)) std::erase(unused, *name);
+  std::ranges::move(unused_arrays(unused), std::back_inserter(changes));
+  std::ranges::move(buried_flow(relief_of(parent), child), std::back_inserter(changes));
+}
+
 }  // namespace
 
 MILLRACE_JSON(StartReport, scale, changes, is_converted, inherited)
@@ -120,14 +130,19 @@ StartReport report_on(const Conversion& conversion, const Grid& from, const Case
 
 StartReport report_on_branch(const Conversion& conversion, const Case& parent, const Case& child,
                              std::optional<double> bulk_velocity) {
-  StartReport report = report_on(conversion, parent.grid, child);
+  const auto report_by = [&](const Conversion& made) {
+    StartReport report = report_on(made, parent.grid, child);
+    tell_of_unused(parent, child, report.changes);
+    return report;
+  };
+  StartReport report = report_by(conversion);
   if (!is_held_to_flow_rate(child)) return report;
   Case heir = child;
   inherit(conversion.inherited, heir);
   if (!bulk_velocity && !Drives::acts(parent)) bulk_velocity = parent.flow.bulk_velocity;
   if (const auto [of_u, of_w] = conversion.mean_matrix[0]; bulk_velocity && of_w == 0) {
     const double bulk = (conversion.factor + of_u) * (*bulk_velocity - conversion.walls_before[0]);
-    return report_on(within_flow_rate(conversion, bulk, parent.grid, heir), parent.grid, child);
+    return report_by(within_flow_rate(conversion, bulk, parent.grid, heir));
   }
   report.scale.reset();
   report.changes.emplace_back(

@@ -416,6 +416,17 @@ def test_a_field_on_coarse_cells_is_taken_once_the_case_gives_its_frame(
     assert "moved to the new walls' frame" in after["said"]
 
 
+@pytest.mark.parametrize("noise, frame", [(0, 0), (0.03, 0), (0, 0.01), (0.03, -0.03)])
+def test_a_seventh_power_law_meets_its_walls(start, tmp_path, noise, frame):
+    faces = np.tanh(1.6 * np.linspace(-1, 1, 25)) / np.tanh(1.6)
+    mean = (1 - np.abs(faces[1:] + faces[:-1]) / 2)**(1 / 7)
+    u, w = np.random.default_rng(0).normal(0, noise, (2, 24, 16, 16))
+    write_field(tmp_path / "start",
+                {"u": u + mean[:, None, None] + frame, "v": np.zeros((25, 16, 16)), "w": w})
+    said = start(2 if frame else 0, grid=GRID, flow={"viscosity": 4e-4, "pressure_gradient": 4e-3})
+    assert not frame or "Set initial.wall_velocity" in said
+
+
 def test_a_flow_rate_settles_a_frame_only_on_the_fields_own_heights(start, tmp_path):
     tables = {"grid": {**GRID, "cells": [16, 12, 16]}, "flow": {"re_bulk": 2500}}
     before = final_field(tmp_path / "parent", **tables, initial={"kind": "synthetic"},
@@ -469,8 +480,9 @@ def test_a_branch_is_told_of_a_lost_scalar_and_of_new_ground(start_cluster, case
     cluster.export(job, tmp_path / "parent")
     tables = {"grid": GRID, "surface": {"shape": "sinusoid", "height": 0.1, "spacing": 2.0}}
     branch = case(**tables, time={"steps": 1}, initial={"kind": "job", "job": job})
-    for said in (cluster.command("submit", branch).stderr,
-                 start(path="parent/final.h5", **tables)["said"]):
+    submitted = cluster.command("submit", branch)
+    recorded = cluster.status(submitted.stdout.strip())["conversion"]["changes"]
+    for said in (submitted.stderr, str(recorded), start(path="parent/final.h5", **tables)["said"]):
         assert "has no scalar for its theta" in said and "solid ground is stopped" in said
 
 

@@ -13,7 +13,6 @@
 #include "cli/jobs/foreseen_start.hpp"
 #include "cli/text.hpp"
 #include "cluster/client/upload.hpp"
-#include "files/import/lost_parts.hpp"
 #include "files/import/start_checks.hpp"
 
 namespace millrace::inline cli {
@@ -57,12 +56,6 @@ void check_parent(const Case& parent, const Case& settings) {
   const InitialSettings& initial = settings.initial;
   for (const ScalarSettings& scalar : settings.scalars)
     if (!stored_name_of(scalar, settings, scalar_names(parent))) remark_absent(scalar);
-  std::vector<std::string> unused = scalar_names(parent);
-  for (const ScalarSettings& scalar : settings.scalars)
-    if (const auto name = stored_name_of(scalar, settings, scalar_names(parent)))
-      std::erase(unused, *name);
-  for (const auto& lost : {unused_arrays(unused), buried_flow(relief_of(parent), settings)})
-    if (!lost.empty()) remark(fmt::format("The start: {}", text_of({.changes = lost})));
   if (!initial.scale) return;
   try {
     require_right_units(parent.flow.expected_bulk_velocity, settings);

@@ -179,22 +179,41 @@ double unresolved_swing(const Grid& grid, const Case& settings) {
   return kPeakOverBulk * std::min(depths, 1.0) * std::abs(swing_of_bulk(settings, 0)[0]);
 }
 
-// Whether the mean profile is a parabola that meets the walls, but for a scatter that the field's
-// noise explains. A fit to all the planes is far less moved by that than the nearest three are.
-bool is_noisy_parabola(const Grid& grid, const MeanOfPlane& mean, int axis, double walls,
-                       double noise, double tolerance, const Case& settings) {
+// A fit of the mean profile to all the planes, which noise moves far less than the nearest three.
+struct FittedProfile {
+  double miss;  // of the walls
+  double scatter;
+};
+
+// `shape` gives a profile in y that is 0 on the walls. They may also slide past each other.
+FittedProfile fit_of(const Grid& grid, const auto& slip, const auto& shape, const Case& settings) {
   Eigen::MatrixXd shapes(grid.ny(), settings.walls.open ? 2 : 3);
   Eigen::VectorXd slips(grid.ny());
   for (Index j = 0; j < grid.ny(); ++j) {
-    const double y = grid.y(j);
-    shapes.row(j) = Eigen::RowVector3d(1, 1 - y * y, y).head(shapes.cols());
-    slips[j] = mean(j)[axis] - walls;
+    shapes.row(j) = Eigen::RowVector3d(1, shape(grid.y(j)), grid.y(j)).head(shapes.cols());
+    slips[j] = slip(j);
   }
   const Eigen::VectorXd fit =
       (shapes.transpose() * shapes).ldlt().solve(shapes.transpose() * slips);
-  const double scatter = std::sqrt((slips - shapes * fit).array().square().mean());
-  return scatter <= std::min(2 * noise, 3 * tolerance) &&
-         std::abs(fit[0]) <= std::clamp(scatter, tolerance * kSlightMiss / kLargestMiss, tolerance);
+  return {std::abs(fit[0]), std::sqrt((slips - shapes * fit).array().square().mean())};
+}
+
+// Whether the mean profile is a parabola or the one-seventh power law that meets the walls, but for
+// a scatter that the field's noise explains.
+bool is_textbook_profile(const Grid& grid, const MeanOfPlane& mean, int axis, double walls,
+                         double noise, double tolerance, const Case& settings) {
+  const double speed = tolerance / kLargestMiss;
+  const auto fits = [&](const auto& shape, double most_scatter) {
+    const auto [miss, scatter] = fit_of(
+        grid, [&](Index j) { return mean(j)[axis] - walls; }, shape, settings);
+    return scatter <= std::min(most_scatter, 3 * tolerance) &&
+           miss <= std::clamp(scatter, kSlightMiss * speed, tolerance);
+  };
+  // Real turbulence is near the power law, so that may have only the scatter of white noise.
+  const double of_white_noise = noise / std::sqrt(static_cast<double>(grid.nx * grid.nz));
+  return fits([](double y) { return 1 - y * y; }, 2 * noise) ||
+         fits([](double y) { return std::pow(1 - std::abs(y), 1.0 / 7); },
+              std::max(2 * of_white_noise, kExact * speed));
 }
 
 // A frame moves the whole profile. So noise has made a miss of its own size that the bulk velocity
@@ -299,7 +318,7 @@ void require_frame_of_walls(const Grid& grid, const MeanOfPlane& mean, InPlane n
         std::abs(offset) > kFastestFrame * range_of(grid, mean) ||
         predates_sliding(grid, mean, axis, offset, settings) ||
         spares_bulk(grid, mean, axis, offset, noise.at(axis), shown.tolerance, settings) ||
-        is_noisy_parabola(grid, mean, axis, walls, noise.at(axis), shown.tolerance, settings))
+        is_textbook_profile(grid, mean, axis, walls, noise.at(axis), shown.tolerance, settings))
       continue;
     const bool is_sure = std::abs(offset) > std::max(shown.tolerance, 2 * noise.at(axis)) &&
                          (axis == 0 ? surely_misses_in_x(grid, slip, offset, shown, settings)

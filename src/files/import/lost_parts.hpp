@@ -1,7 +1,7 @@
-// The parts of a start field that a job cannot keep, which its user must be told of.
+// The parts of a start field's velocity that a job cannot keep, which its user must be told of.
 #pragma once
 
-#include "case/relief.hpp"
+#include "case/case.hpp"
 #include "files/import/survey.hpp"
 
 namespace millrace::inline files {
@@ -23,11 +23,5 @@ void require_no_blowing(FlowThroughWall wall, double speed);
 // in the survey's units.
 std::vector<std::string> lost_parts(const Survey& survey, double through_walls,
                                     const Case& settings);
-
-// Likewise, for arrays that the case has no use for.
-std::vector<std::string> unused_arrays(const std::vector<std::string>& names);
-
-// Likewise, for the flow within any ground other than the field's `own`.
-std::vector<std::string> buried_flow(const Relief& own, const Case& settings);
 
 }  // namespace millrace::inline files

@@ -8,6 +8,7 @@
 #include "case/drives.hpp"
 #include "case/idle_keys.hpp"
 #include "case/precision.hpp"
+#include "case/unused_start.hpp"
 #include "files/import/cans_evidence.hpp"
 #include "files/import/filled_ground.hpp"
 #include "files/import/hdf5_variable.hpp"

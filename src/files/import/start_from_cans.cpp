@@ -6,11 +6,11 @@
 #include "base/error.hpp"
 #include "case/scales.hpp"
 #include "case/start_frame.hpp"
+#include "case/unused_start.hpp"
 #include "files/import/cans_arrays.hpp"
 #include "files/import/cans_evidence.hpp"
 #include "files/import/cans_grid.hpp"
 #include "files/import/cans_input.hpp"
-#include "files/import/lost_parts.hpp"
 #include "files/import/start_formats.hpp"
 
 namespace millrace::inline files {

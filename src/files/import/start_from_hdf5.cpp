@@ -14,9 +14,9 @@
 #include "case/scales.hpp"
 #include "case/start_frame.hpp"
 #include "case/terms/traits.hpp"
+#include "case/unused_start.hpp"
 #include "files/export/writers.hpp"
 #include "files/import/coordinates.hpp"
-#include "files/import/lost_parts.hpp"
 #include "files/import/start_formats.hpp"
 #include "files/import/stored_component.hpp"
 
