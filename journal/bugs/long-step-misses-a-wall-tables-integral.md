@@ -13,4 +13,6 @@ But the condition is not linear, since the stages' times move too, so a mix of t
 
 **Test.** `Timetables.AWallsTableDeliversItsIntegralInLongSteps`, to 1e-11.
 
-**Cost.** Other bits in every long step.
+**Cost.** Other bits in every long step, and no more work. A plain channel of 48 x 64 x 48 cells differs by 3e-6 after 150 steps, and its mean step by 1e-8 of itself.
+At a share of 0.5, the viscous term's error in z^2 falls from 5e-4 to 0, and the stiffest modes keep 0.490 of themselves in place of 0.501.
+The weights of implicit advection still miss the same condition by up to 1.8e-4. They were searched for stability, and no table depends on them, so they were left.

@@ -27,8 +27,10 @@ double factor_of(const Stages& stages, ImplicitWeights Stage::*weights, double e
 TEST(LongStep, IsSecondOrder) {
   for (const auto weights : {&Stage::viscous, &Stage::advective})
     EXPECT_NEAR(factor_of(stages_of(1), weights, 1e-3, -2e-3), std::exp(-1e-3), 5e-9);
-  for (const double share : {0.2, 0.5, 0.9})
+  for (const double share : {0.2, 0.5, 0.9}) {
     EXPECT_NEAR(factor_of(stages_of(share), &Stage::viscous, 1e-3, 0), std::exp(1e-3), 1e-10);
+    EXPECT_NEAR(factor_of(stages_of(share), &Stage::viscous, 0, 1e-4), std::exp(1e-4), 1e-13);
+  }
 }
 
 TEST(LongStep, ComesInByDegrees) {
