@@ -45,7 +45,22 @@ These are the questions that were asked of ten maps of each kind. They have 96 x
 | The same town on an even slope | 10 | 0 |
 
 **Cliffs.** The step across the edge is compared with the three steps on either side. The steepest step of the whole map would hide a slope under a town's walls.
-A step that has its like along the same line is a block's side. "Like" was first within 25%, and a fence then hid a cliff of about its height, so it is 10%.
+It is a block's side if the line's other upright steps cancel it within 10%, and one of them is half as high, which the risers of a terraced slope are not.
+It is a tooth if they all repeat it.
+
+At first any one step of its size made it a block's side, within 25% and then within 10%. A building of that height hid a cliff, and so did the side of any steep hill.
+These were asked for `taper`, of ten maps each:
+
+| Map | By one like step | By steps that cancel |
+| --- | --- | --- |
+| A steep hill on a gentle slope | 1 | 10 |
+| A crop, smooth or in terraces; a town on a crop or on a slope | 10 | 10 |
+| Blocks of 8 cells and random heights, without gaps, which have no cliff | 10 | 0 |
+| The same, of 4 cells | 1 | 3 |
+| Periodic ground, smooth, rough or in terraces; towns on it | 0 | 0 |
+
+Of 39 textbook surfaces, such as sinusoids, hills, hemispheres, cubes, bars and dunes, two need a key. Riblets with a spacing of four cells have crests of one.
+A hill of Agnesi far off the box's middle has a cliff of 5% of its height.
 
 **The taper** blends each height with that on the opposite edge. Adding a ramp that closes the gap would keep the terrain's detail, but can give negative heights, which would have to be clipped.
 Blending with the mirror image would copy hills across the edge. Neither was built. The steepest step that it makes is pi / 4 times the gap, over the taper's cells.
@@ -74,9 +89,16 @@ Noise moves those three planes, so it has two ways of its own to pass. Both need
 
 The scatter of 4 x 4 patches, which tiled noise defeated, is gone. With white noise of 5% on 16 x 16 cells, a frame of 0.02 along z is now found. The limit was 0.07.
 
-**Cost.** A sound turbulent field on coarse cells needs `wall_velocity` unless a flow rate drives it. That is the same field as one in a slow frame.
+The one-seventh power law is too steep at the wall for any polynomial, so it was refused on every grid. It is now fitted to all the planes, as the parabola is.
+Its scatter may be only that of white noise in a plane's mean, since real turbulence is near that law. The exponent is fixed, since a free one would take up most of a frame.
 
-**Left.** A frame under 1%, or under 2% in a noisy field, can pass. Any rule has such a floor, since a frame only adds a constant.
+**Cost.** A sound turbulent field on coarse cells needs `wall_velocity` unless a flow rate drives it. That is the same field as one in a slow frame.
+Thirteen turbulent flows without a flow rate were stripped to their `u`, `v` and `w`. Two need the key: channels at Re_tau 180 on 24 cells, and on 64 with a stretch of 1.
+None does with its own case, and none as a checkpoint of CaNS that 0.5.0 took. Of eight profiles from numpy on five grids, three need it on the two coarsest, and none under a flow rate.
+
+**Left.** Those flows were put in frames from 1% to 50% of their speed, either way along x and z. One of 1% along x mostly passed in one direction. One of 2% passed on 24 cells,
+and along z between oscillating walls. None of 3% did. Any rule has such a floor, since a frame only adds a constant.
+`scale = 1` still takes a field as it is, without this check: it is the key for a sudden change, and 0.5.0's refusals told users to set it.
 
 ## What the readers dropped
 
@@ -88,8 +110,8 @@ Every reader was read for values that did not reach the job.
 | Other v on the walls was set to 0. That on the upper wall was never read | Named in the conversion. Noise that is added to all of v has some, so it is not refused |
 | Divergence and a mean v inside were projected out, up to half the bulk velocity | Named, above 1e-4 of the speed |
 | A uniform velocity was added for the flow rate | Named, except under a pulsation |
-| Scalars that the case lacks, in a file, a checkpoint or a parent | Named |
-| The flow within new ground was stopped | Named |
+| Scalars that the case lacks, in a file, a checkpoint or a parent | Named in the conversion |
+| The flow within new ground was stopped | Likewise |
 | A `height` in a file of forces, or any other array in a file of ground | Named in a warning. One file may serve several cases, so it is not refused |
 | A lone number with a name such as `drag` | Named likewise. It may be only a note |
 
