@@ -10,4 +10,3 @@
 - Under AddressSanitizer on an overloaded machine, `listens_on_loopback` failed once and `honour_no_right_of_a_removed_user` three times, with no report from
   the sanitizer. Both pass without it. A guess at the first is that `/proc/net/tcp` changed as it was read.
 - An idle worker stayed `draining` for 30 to 75 s, and `nodes` gave no reason. `cluster rekey` once waited over 60 s while drained workers were removed and came back.
-- Workers with separate disks under one address count as one disk. A job was admitted there, and then paused for good for lack of room.

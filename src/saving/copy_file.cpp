@@ -34,6 +34,41 @@ bool has_lost_its_name(const File& file) {
   return ::fstat(file.descriptor(), &status) == 0 && status.st_nlink == 0;
 }
 
+// False only if the disk is full.
+bool make_folder(const Path& path) {
+  if (::mkdir(path.c_str(), 0777) != 0 && (errno == ENOSPC || errno == EDQUOT)) return false;
+  std::filesystem::create_directory(path);
+  return true;
+}
+
+// Gives the file that has been moved to `path` the copy's size, or removes it if there is no room.
+std::optional<File> reuse(const Path& folder, const Path& path, const Copy& copy) {
+  std::optional<File> file(std::in_place, path, O_WRONLY);
+  try {
+    const Index size = file->size();
+    if (size < copy.file_bytes())
+      take_room(folder, copy.file_bytes() - size, WriteClass::save, copy.name(),
+                [&](Index more) { return allocate(*file, size + more); });
+    else if (size > copy.file_bytes() && room_for_copies(folder) < size)
+      shrink_for_floor(folder, path, copy.file_bytes());
+    if (::ftruncate(file->descriptor(), copy.file_bytes()) != 0) file.reset();
+  } catch (const NoRoom&) {
+    file.reset();
+  }
+  if (!file) remove_for_floor(folder, path);
+  return file;
+}
+
+// On a disk that has only its floor, even the folders of a copy need room from that.
+std::optional<File> reuse_blank(const Path& folder, const Path& path, const Copy& copy) {
+  const auto make_folders = [&](Index /*room*/ = 0) {
+    return make_folder(path.parent_path()) && make_folder(final_path(folder, copy).parent_path());
+  };
+  if (!make_folders())
+    take_room(folder, kRoomBesideAFile / 4, WriteClass::save, copy.name(), make_folders);
+  return take_blank(folder, path, copy.file_bytes()) ? reuse(folder, path, copy) : std::nullopt;
+}
+
 }  // namespace
 
 std::string wrong_contents(const Copy& fragment) {
@@ -75,13 +110,20 @@ Listing list_copies(const Path& folder, const DatasetId& dataset) {
 
 File create_copy_file(const Path& folder, const Path& path, const Copy& copy, WriteClass purpose) {
   std::optional<File> file;
-  take_room(folder, copy.file_bytes(), purpose, copy.name(), [&] {
-    std::filesystem::create_directory(path.parent_path());
-    if (allocate(file.emplace(path, O_WRONLY | O_CREAT | O_EXCL), copy.file_bytes())) return true;
-    file.reset();
-    ::unlink(path.c_str());
-    return false;
-  });
+  if (purpose == WriteClass::save && room_for_copies(folder) < copy.file_bytes() &&
+      bytes_set_aside(folder) > 0)
+    file = reuse_blank(folder, path, copy);
+  if (file) return std::move(*file);
+  try {
+    take_room(folder, copy.file_bytes(), purpose, copy.name(), [&](Index bytes) {
+      if (!file && make_folder(path.parent_path())) file.emplace(path, O_WRONLY | O_CREAT | O_EXCL);
+      return file && allocate(*file, bytes);
+    });
+  } catch (const NoRoom&) {
+    const bool was_made = std::exchange(file, std::nullopt).has_value();
+    if (was_made) remove_for_floor(folder, path);
+    throw;
+  }
   return std::move(file.value());
 }
 
@@ -90,6 +132,9 @@ bool can_write(const Path& folder, Index bytes, std::string_view name) {
   bool succeeded = true;
   try {
     const Copy copy{.shard = {{"trial"}}, .shard_bytes = bytes};
+    if (room_for_copies(folder) < copy.file_bytes() &&
+        try_writing_in_floor(folder, copy.file_bytes()))
+      return true;
     File file = create_copy_file(folder, path, copy, WriteClass::save);
     file.write_at(0, Bytes(std::min(copy.file_bytes(), kDiskBatchBytes)));
     file.sync();
@@ -100,32 +145,13 @@ bool can_write(const Path& folder, Index bytes, std::string_view name) {
   return succeeded;
 }
 
-namespace {
-
-// Nothing if there is no spare, or no room for it to grow.
-std::optional<File> take_spare(const Path& folder, const Path& path, const Copy& copy) {
-  std::error_code full;  // then the rename fails
-  std::filesystem::create_directory(path.parent_path(), full);
-  if (::rename(spare_path(folder).c_str(), path.c_str()) != 0) return std::nullopt;
-  try {
-    File file(path, O_WRONLY);
-    if (const Index growth = copy.file_bytes() - file.size(); growth > 0)
-      take_room(folder, growth, WriteClass::save, copy.name(),
-                [&] { return allocate(file, copy.file_bytes()); });
-    if (::ftruncate(file.descriptor(), copy.file_bytes()) == 0) return file;
-  } catch (const NoRoom&) {  // NOLINT(bugprone-empty-catch): a new file names the whole need
-  }
-  ::unlink(path.c_str());
-  return std::nullopt;
-}
-
-}  // namespace
-
 File create_shard_file(const Path& folder, const Copy& copy, WriteClass purpose) {
   const Path path = unsynced_path(folder, copy);
   ::unlink(path.c_str());  // each try of a rebuild has the same name for it
-  if (copy.is_bulk() && copy.shard.dataset.kind == DatasetKind::save && purpose == WriteClass::save)
-    if (std::optional<File> spare = take_spare(folder, path, copy)) return std::move(*spare);
+  if (copy.is_bulk() && copy.shard.dataset.kind == DatasetKind::save &&
+      purpose == WriteClass::save && make_folder(path.parent_path()) &&
+      ::rename(spare_path(folder).c_str(), path.c_str()) == 0)
+    if (std::optional<File> spare = reuse(folder, path, copy)) return std::move(*spare);
   return create_copy_file(folder, path, copy, purpose);
 }
 

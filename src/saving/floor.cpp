@@ -15,6 +15,7 @@ namespace {
 
 constexpr Index kBlockBytes = 4096;
 constexpr Index kSectorBytes = 512;
+constexpr Index kPieces = 64;
 
 // Logs, and on a small cluster etcd, share the disk. Saves leave them this much, or 2% if less.
 Index reserve_of(Index capacity) { return std::min<Index>(256 << 20, capacity / 50); }
@@ -24,11 +25,36 @@ Index size_of(const Path& path) {
   return ::stat(path.c_str(), &status) == 0 ? status.st_size : 0;
 }
 
-// Of the floor's file alone.
-Floor look_at_floor(const Path& folder) {
+Path rest_path(const Path& folder) { return floor_path(folder) / "rest"; }
+
+Floor look_at_rest(const Path& folder) {
   struct stat status {};
-  if (::stat(floor_path(folder).c_str(), &status) != 0) return {};
+  if (::stat(rest_path(folder).c_str(), &status) != 0) return {};
   return {status.st_size, std::min<Index>(status.st_size, status.st_blocks * kSectorBytes)};
+}
+
+struct Blank {
+  Path path;
+  Index bytes = 0;
+  std::filesystem::file_time_type written;
+};
+
+// The oldest first.
+std::vector<Blank> list_blanks(const Path& folder) {
+  std::vector<Blank> blanks;
+  std::error_code gone;
+  for (std::filesystem::directory_iterator entry(floor_path(folder), gone), end; entry != end;
+       entry.increment(gone))
+    if (entry->path() != rest_path(folder))
+      blanks.push_back({entry->path(), size_of(entry->path()), entry->last_write_time(gone)});
+  std::ranges::sort(blanks, {}, &Blank::written);
+  return blanks;
+}
+
+Index bytes_of_blanks(const Path& folder) {
+  Index bytes = 0;
+  for (const Blank& blank : list_blanks(folder)) bytes += blank.bytes;
+  return bytes;
 }
 
 // While this lives, nobody else changes the floor or takes room above it.
@@ -44,32 +70,103 @@ class FloorLock {
   Descriptor folder_;
 };
 
-bool resize(const File& file, Index bytes) { return ::ftruncate(file.descriptor(), bytes) == 0; }
-
-// With the lock. Returns false if the floor holds too little.
-bool release(const Path& folder, Index bytes) {
-  const auto [asked, held] = look_at_floor(folder);
-  if (held == 0 || held < bytes) return false;
-  const File file(floor_path(folder), O_WRONLY);
-  const Index rest = std::max<Index>(held - bytes - kRoomBesideAFile, 0);
-  return resize(file, rest / kBlockBytes * kBlockBytes) && resize(file, asked);
+Index largest_file() {
+  rlimit limit{};
+  const bool is_limited = ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY;
+  return is_limited ? static_cast<Index>(limit.rlim_cur) : std::numeric_limits<Index>::max();
 }
 
-// With the lock. Returns what the file then holds, or would if its file system could allocate.
+// The functions from here on need the lock.
+
+bool resize_rest(const Path& folder, Index bytes) {
+  return ::truncate(rest_path(folder).c_str(), std::clamp<Index>(bytes, 0, largest_file())) == 0;
+}
+
+// Returns what the rest then holds, or would if its file system could allocate.
 Index fill(const Path& folder, Index freed) {
-  const auto [asked, held] = look_at_floor(folder);
+  const auto [asked, held] = look_at_rest(folder);
   if (held == asked) return held;
   const auto free = static_cast<Index>(std::filesystem::space(folder).available);
   const Index room = std::max(room_for_copies(folder), std::min(free, freed));
   const Index wanted = std::min(asked, (held + room) / kBlockBytes * kBlockBytes);
   if (wanted <= held) return held;
-  return allocate(File(floor_path(folder), O_WRONLY), wanted) ? wanted : look_at_floor(folder).held;
+  return allocate(File(rest_path(folder), O_WRONLY), wanted) ? wanted : look_at_rest(folder).held;
 }
 
-Index largest_file() {
-  rlimit limit{};
-  const bool is_limited = ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY;
-  return is_limited ? static_cast<Index>(limit.rlim_cur) : std::numeric_limits<Index>::max();
+// Room is free between its release and its use. So it moves in pieces, and another program that
+// comes at such a moment gets only one.
+Index piece_of(Index bytes) {
+  return ceil_div(bytes, kPieces * kRoomBesideAFile) * kRoomBesideAFile;
+}
+
+// Cuts a file short, in so far as the rest needs its room.
+void drain_into_rest(const Path& folder, const Path& path, Index size_left) {
+  struct stat status {};
+  if (::lstat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode) || status.st_nlink != 1 ||
+      room_for_copies(folder) >= status.st_size)
+    return;
+  const Index piece = piece_of(status.st_size);
+  for (Index size = status.st_size; size > size_left; fill(folder, piece)) {
+    size = std::max(size - piece, size_left);
+    if (::truncate(path.c_str(), size) != 0) return;
+  }
+}
+
+// Gives the room of a blank or of the spare to the rest. The spare may be taken at any moment.
+void dissolve(const Path& folder, const Path& path) {
+  const Path own = floor_path(folder) / "dissolving";
+  if (::rename(path.c_str(), own.c_str()) != 0) return void(::unlink(path.c_str()));
+  resize_rest(folder, look_at_rest(folder).asked + size_of(own));
+  drain_into_rest(folder, own, 0);
+  const Index bytes = size_of(own);
+  ::unlink(own.c_str());
+  fill(folder, bytes);
+}
+
+void dissolve_blanks_until(const Path& folder, const std::function<bool()>& is_enough) {
+  if (is_enough()) return;
+  for (const Blank& blank : list_blanks(folder))
+    if (dissolve(folder, blank.path); is_enough()) return;
+}
+
+// Or all that the rest holds, if that is less. Returns whether it now holds less.
+bool release(const Path& folder, Index bytes) {
+  const auto [asked, held] = look_at_rest(folder);
+  if (resize_rest(folder, std::max<Index>(held - bytes, 0) / kBlockBytes * kBlockBytes))
+    resize_rest(folder, asked);
+  return look_at_rest(folder).held < held;
+}
+
+bool hand_over(const Path& folder, Index bytes, const std::function<bool(Index)>& take) {
+  const Index piece = piece_of(bytes);
+  for (Index taken = 0; taken < bytes;) {
+    const Index next = std::min(taken + piece, bytes);
+    const bool has_released = release(folder, next - taken);
+    if (take(next))
+      taken = next;
+    else if (!has_released)
+      return false;
+  }
+  return true;
+}
+
+// It replaces the blank of the same place in the job's saves, unless the floor lacks room. A file
+// without a final name may still be written to.
+bool keep_as_blank(const Path& folder, const Path& path) {
+  const auto dataset = DatasetId::parse(path.parent_path().filename().string());
+  struct stat status {};
+  if (!dataset || dataset->kind != DatasetKind::save || path.extension() == ".unsynced" ||
+      ::lstat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode) || status.st_nlink != 1 ||
+      status.st_blocks * kSectorBytes < status.st_size)
+    return false;
+  if (status.st_size > look_at_rest(folder).asked + bytes_of_blanks(folder)) return false;
+  Path blank = floor_path(folder) / (dataset->job + '-' + path.filename().string());
+  if (const auto [asked, held] = look_at_rest(folder); held < asked && size_of(blank) > 0)
+    blank += '-' + dataset->text();
+  dissolve(folder, blank);
+  dissolve_blanks_until(folder, [&] { return look_at_rest(folder).asked >= status.st_size; });
+  return ::rename(path.c_str(), blank.c_str()) == 0 &&
+         resize_rest(folder, look_at_rest(folder).asked - status.st_size);
 }
 
 template <class Refusal>
@@ -104,73 +201,98 @@ bool allocate(const File& file, Index bytes) {
 }
 
 void take_room(const Path& folder, Index bytes, WriteClass purpose, std::string_view what,
-               const std::function<bool()>& take) {
+               const std::function<bool(Index)>& take) {
   const auto takes_free_room = [&](Index owed) {
-    return room_for_copies(folder) >= bytes + owed && take();
+    return room_for_copies(folder) >= bytes + owed && take(bytes);
   };
   // So on a disk with room, a save waits for nobody.
   if (purpose != WriteClass::other && takes_free_room(0)) return;
 
   const FloorLock lock(folder);
   if (purpose == WriteClass::other && std::filesystem::exists(floor_path(folder))) {
-    const auto [asked, held] = look_at_floor(folder);
+    const auto [asked, held] = look_at_rest(folder);
     if (takes_free_room(asked - held)) return;
     refuse<NoRoomAboveFloor>(folder, bytes + asked - held, what,
                              ", but for the room of running jobs' saves");
   }
   // Free room may be of no use, as under a quota. So the floor gives all of the bytes if it can.
-  const auto takes_floor = [&] {
-    const Index held = look_at_floor(folder).held;
-    if (held == 0) return takes_free_room(0);
-    return held + room_for_copies(folder) >= bytes && release(folder, std::min(held, bytes)) &&
-           take();
-  };
-  if (takes_floor()) return;
-  if (const Index spare = size_of(spare_path(folder));
-      std::filesystem::remove(spare_path(folder))) {
-    if (const auto [asked, held] = look_at_floor(folder); asked + held > 0)
-      if (resize(File(floor_path(folder), O_WRONLY), std::min(asked + spare, largest_file())))
-        fill(folder, spare);
-    if (takes_floor()) return;
+  if (bytes_set_aside(folder) + room_for_copies(folder) >= bytes) {
+    const auto holds_all = [&] { return look_at_rest(folder).held >= bytes; };
+    dissolve_blanks_until(folder, holds_all);
+    if (!holds_all()) dissolve(folder, spare_path(folder));
+    if (look_at_rest(folder).held + room_for_copies(folder) >= bytes &&
+        hand_over(folder, bytes, take))
+      return;
   }
-  fill(folder, bytes);
   refuse<NoRoom>(folder, bytes, what, "");
 }
 
-Index hold_floor(const Path& folder, Index asked) {
-  const Path path = floor_path(folder);
-  if (asked == 0 && !std::filesystem::exists(path)) return 0;
+void shrink_for_floor(const Path& folder, const Path& path, Index bytes) {
   const FloorLock lock(folder);
-  if (asked == 0) return std::filesystem::remove(path), 0;
+  drain_into_rest(folder, path, bytes);
+}
+
+bool take_blank(const Path& folder, const Path& path, Index bytes) {
+  const FloorLock lock(folder);
+  const std::vector<Blank> blanks = list_blanks(folder);
+  const auto misfit = [&](const Blank& blank) { return std::abs(blank.bytes - bytes); };
+  const auto best = std::ranges::min_element(blanks, {}, misfit);
+  if (best == blanks.end() || misfit(*best) > bytes / 4 ||
+      ::rename(best->path.c_str(), path.c_str()) != 0)
+    return false;
+  resize_rest(folder, look_at_rest(folder).asked + best->bytes);
+  return true;
+}
+
+bool try_writing_in_floor(const Path& folder, Index bytes) {
+  const FloorLock lock(folder);
+  const std::vector<Blank> blanks = list_blanks(folder);
+  if (bytes_set_aside(folder) < bytes ||
+      (blanks.empty() && look_at_rest(folder).held < kBlockBytes))
+    return false;
+  File file(blanks.empty() ? rest_path(folder) : blanks.back().path, O_WRONLY);
+  file.write_at(0, Bytes(kBlockBytes));
+  file.sync();
+  return true;
+}
+
+Index hold_floor(const Path& folder, Index asked) {
+  if (asked == 0 && !std::filesystem::exists(floor_path(folder))) return 0;
+  const FloorLock lock(folder);
+  std::error_code full;  // then it holds less
+  if (asked == 0) return std::filesystem::remove_all(floor_path(folder), full), 0;
+  std::filesystem::create_directory(floor_path(folder), full);
   const Index spare = std::min(size_of(spare_path(folder)), asked);
-  const Index rest = std::min(asked - spare, largest_file());
-  const Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
-  if (!file || (size_of(path) != rest && ::ftruncate(file.get(), rest) != 0)) return spare;
+  if (!Descriptor(::open(rest_path(folder).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666)))
+    return spare;
+  dissolve_blanks_until(folder, [&] { return spare + bytes_of_blanks(folder) <= asked; });
+  const Index kept = spare + bytes_of_blanks(folder);
+  const Index rest = std::min(asked - kept, largest_file());
+  if (look_at_rest(folder).asked != rest && !resize_rest(folder, rest)) return kept;
   const Index held = fill(folder, 0);
   // What no file may hold is left to the free room.
-  return spare + held +
-         (held == rest ? std::min(asked - spare - rest, room_for_copies(folder)) : 0);
+  return kept + held + (held == rest ? std::min(asked - kept - rest, room_for_copies(folder)) : 0);
 }
 
 void remove_for_floor(const Path& folder, const Path& path) {
   std::error_code ignored;  // a later look at the disk finds whatever is left
-  const auto [asked, held] = look_at_floor(folder);
-  if (held == asked) return void(std::filesystem::remove_all(path, ignored));
-  if (std::filesystem::is_directory(path, ignored))
-    for (std::filesystem::directory_iterator entry(path, ignored), end; entry != end;
-         entry.increment(ignored))
-      remove_for_floor(folder, entry->path());
-  try {
-    const FloorLock lock(folder);
-    const Index bytes = size_of(path);
-    if (std::filesystem::remove(path, ignored)) fill(folder, bytes + kRoomBesideAFile);
-  } catch (
-      const std::system_error&) {  // NOLINT(bugprone-empty-catch): the next hold_floor fills it
-  }
+  if (std::filesystem::exists(rest_path(folder), ignored)) try {
+      if (std::filesystem::is_directory(std::filesystem::symlink_status(path)))
+        for (const auto& entry : std::filesystem::directory_iterator(path))
+          remove_for_floor(folder, entry.path());
+      const FloorLock lock(folder);
+      if (keep_as_blank(folder, path)) return;
+      if (path.extension() != ".unsynced") drain_into_rest(folder, path, 0);
+      const Index bytes = size_of(path);
+      if (std::filesystem::remove(path)) fill(folder, bytes + kRoomBesideAFile);
+    } catch (const std::system_error& error) {
+      ignored = error.code();
+    }
+  std::filesystem::remove_all(path, ignored);
 }
 
 Index bytes_set_aside(const Path& folder) {
-  return look_at_floor(folder).held + size_of(spare_path(folder));
+  return look_at_rest(folder).held + bytes_of_blanks(folder) + size_of(spare_path(folder));
 }
 
 }  // namespace millrace::inline saving

@@ -1,6 +1,9 @@
-// The room on a node's disk. Its *floor* is the room for the next saves of running jobs. A file
-// holds that, so that other programs cannot take it: its size is what was asked for, and its
-// allocated part is what is held. These take a storage folder, and serve any thread or process.
+// The room on a node's disk. Its *floor* is the room for the next saves of running jobs. A folder
+// of files holds that, so that other programs cannot take it. *Blanks* are copies of dead saves,
+// which the next save overwrites, so that their room is never free. One more file holds the rest:
+// its size is what is wanted, and its allocated part is what is held.
+//
+// These take a storage folder, and serve any thread or process.
 #pragma once
 
 #include <functional>
@@ -19,7 +22,7 @@ struct NoRoomAboveFloor : NoRoom {
   using NoRoom::NoRoom;
 };
 
-// For a file's name and the list of its blocks. The floor gives this much more than is taken.
+// For a file's name and the list of its blocks.
 inline constexpr Index kRoomBesideAFile = 32 << 10;
 
 Path floor_path(const Path& folder);
@@ -35,10 +38,19 @@ Index room_for_copies(const Path& folder);
 // False only if the disk is full: a file system that cannot allocate room works without.
 bool allocate(const File& file, Index bytes);
 
-// Calls `take`, which returns whether it could allocate so many bytes, if there is room for them.
-// Otherwise it throws NoRoom, which names `what` they are for.
+// Has `take` allocate so many bytes, if there is room for them. Otherwise it throws NoRoom, which
+// names `what` they are for. `take` may be asked for a growing part of them, and returns whether it
+// now has that.
 void take_room(const Path& folder, Index bytes, WriteClass purpose, std::string_view what,
-               const std::function<bool()>& take);
+               const std::function<bool(Index)>& take);
+// On a disk without free room, cuts a file to so many bytes, and gives the floor what that frees.
+void shrink_for_floor(const Path& folder, const Path& path, Index bytes);
+
+// Moves a blank of about so many bytes to `path`, if there is one. Returns whether it did.
+bool take_blank(const Path& folder, const Path& path, Index bytes);
+
+// Tries the disk within the floor, which frees nothing. False if that holds less than `bytes`.
+bool try_writing_in_floor(const Path& folder, Index bytes);
 
 // Holds as much of `asked` as fits, and returns how much that is.
 Index hold_floor(const Path& folder, Index asked);

@@ -55,7 +55,7 @@ Store::Store(Path folder, const ClusterKey& key) : folder_(std::move(folder)) {
   create_folders(folder_);
   std::filesystem::remove_all(incoming_folder(folder_));
   std::filesystem::remove(spare_path(folder_));
-  std::filesystem::remove(floor_path(folder_));
+  std::filesystem::remove_all(floor_path(folder_));
   survey();
   claim_disk(key);
   if (held_.empty()) stored_bytes_ = 0;

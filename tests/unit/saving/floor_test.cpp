@@ -68,6 +68,21 @@ TEST_F(FloorOnASmallDisk, OtherProgramsCannotTakeTheRoomOfAnySave) {
   }
 }
 
+TEST_F(FloorOnASmallDisk, ItsRoomIsNeverFreeForAProgramThatKeepsTrying) {
+  const auto save = [&](Index step) {
+    ASSERT_EQ(send(step, WriteClass::save).error, "");
+    holder().remove(save_at(step - 1));
+    ASSERT_TRUE(eventually([&] { return !may_exist(folder_ / save_at(step - 1).text()); }));
+  };
+  save(1);
+  save(2);
+  fill_the_disk();
+  const std::jthread other([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) fill_the_disk();
+  });
+  for (Index step = 3; step < 30 && !HasFailure(); ++step) save(step);
+}
+
 TEST_F(FloorOnASmallDisk, BackgroundWritesStopAboveItAndMakeNoDiskLookFull) {
   EXPECT_EQ(send(1, WriteClass::other).error, "");
   EXPECT_EQ(send(2, WriteClass::other).error, "");

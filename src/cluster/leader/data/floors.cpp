@@ -4,13 +4,18 @@
 
 #include "cluster/leader/data/shares.hpp"
 #include "cluster/leader/machines/claims.hpp"
+#include "cluster/leader/machines/disks.hpp"
+#include "cluster/leader/machines/health.hpp"
 #include "saving/copy.hpp"
 #include "saving/floor.hpp"
+#include "stepping/step_work.hpp"
 
 namespace millrace::leader {
 namespace {
 
 constexpr double kGapSeconds = 200e-6;  // between two counts, for each worker
+// Another program may win a little of the room as it passes from the floor to a copy.
+constexpr Index kSlackShare = 16;
 
 struct NextCopies {
   Index shards = 0;
@@ -28,15 +33,22 @@ Index rounded_up(double bytes) {
 Index room_of_a_copy(Index shard_bytes, Index data_fragments) {
   if (shard_bytes == 0) return 0;
   const Copy whole{.shard_bytes = shard_bytes};
-  return whole.fragment_copy(data_fragments, 0).file_bytes() + kRoomBesideAFile;
+  const Index bytes = whole.fragment_copy(data_fragments, 0).file_bytes();
+  return bytes + bytes / kSlackShare + kRoomBesideAFile;
 }
 
 void add_next_save(const Cluster& cluster, const Job& job, CopiesByWorker& floors) {
   const LiveAttempt& run = *job.run;
   const Index records = rounded_up(records_of_a_rank(job));
+  // Saves grow and shrink with their statistics. Two of the largest must fit in the room of the
+  // smallest and of the floor.
+  const Case& settings = job.spec().settings;
+  const Index largest = run.estimate.state_bytes;
+  const Index smallest = saved_bytes_per_point(settings) *
+                         job.next.attempt->layout.block(Rank(0), settings.grid).size();
+  const Index shard = largest + std::max<Index>(largest - smallest, 0);
   const auto room_of = [&](Index data_fragments) {
-    return room_of_a_copy(run.estimate.state_bytes, data_fragments) +
-           room_of_a_copy(records, data_fragments);
+    return room_of_a_copy(shard, data_fragments) + room_of_a_copy(records, data_fragments);
   };
   const Index own = room_of(1);
   for (const Worker* member : run.members) floors[member].shards += own;
@@ -92,6 +104,15 @@ void update_floors(Cluster& cluster) {
     worker.floors_beside =
         disk ? Floor{disk->asked - worker.floor_bytes, disk->held - worker.floor.held} : Floor{};
   }
+}
+
+std::optional<std::string> warning_of_full_disks(const Job& job) {
+  std::set<NodeName> full;
+  for (const Worker* member : job.run->members)
+    if (has_only_its_floor(*member)) full.insert(member->name());
+  if (full.empty()) return std::nullopt;
+  return fmt::format("the disk is full on {}, but for the room that is held for saves",
+                     list_of(full));
 }
 
 // Its fragments of others' shards can go elsewhere.

@@ -29,7 +29,7 @@ Index most_free_bytes(const Cluster& cluster, const Worker& worker) {
 }  // namespace
 
 void take_disk_report(Cluster& cluster, Worker& worker, const Heartbeat& heartbeat) {
-  const bool was_full = is_full(worker);
+  const bool was_full = is_full(worker), had_only_its_floor = has_only_its_floor(worker);
   worker.stored_disk_bytes = heartbeat.stored_disk_bytes;
   worker.free_disk_bytes = std::min(heartbeat.free_disk_bytes + worker.floors_beside.held,
                                     most_free_bytes(cluster, worker));
@@ -37,6 +37,7 @@ void take_disk_report(Cluster& cluster, Worker& worker, const Heartbeat& heartbe
   worker.is_unwritable = heartbeat.is_unwritable;
   if (heartbeat.is_hung && !worker.is_hung) doubt_all_copies(cluster, worker.name());
   worker.is_hung = heartbeat.is_hung;
+  if (has_only_its_floor(worker) != had_only_its_floor) worker.disk_changed_at = cluster.now;
   if (is_full(worker) == was_full) return;
   worker.disk_changed_at = cluster.now;
   forget_failed_copies_on(cluster, worker);
@@ -141,7 +142,10 @@ bool Room::is_member(const Worker& worker) const {
 
 Index Room::disk_offered(const Worker& worker) const {
   const Disk* const disk = find(disks_, worker.disk());
-  return room_on(worker, WriteClass::save, disk != nullptr ? disk->stored : 0);
+  // A job that has no workers has no part in any floor.
+  const bool may_use_floors = as_if_alone_ || job_.life().has_workers();
+  return room_on(worker, may_use_floors ? WriteClass::save : WriteClass::other,
+                 disk != nullptr ? disk->stored : 0);
 }
 
 // What a job has saved is on the disks already, and what it keeps from then on is held to its

@@ -3,6 +3,14 @@
 #include "saving/floor.hpp"
 
 namespace millrace::leader {
+namespace {
+
+// Or half of it, since folders and logs take a little. Copies and floors never take any.
+bool has_its_reserve(const Worker& worker) {
+  return room_for_copies(2 * unheld_bytes(worker), worker.info().disk_bytes) > 0;
+}
+
+}  // namespace
 
 Index room_on(const Worker& worker, WriteClass purpose, Index freed) {
   const Index whole = worker.info().disk_bytes;
@@ -27,10 +35,12 @@ bool is_full(const Worker& worker) {
          (worker.free_disk_bytes && usable_bytes(worker) == 0);
 }
 
+bool has_only_its_floor(const Worker& worker) {
+  return worker.floor.held > 0 && !is_full(worker) && !has_its_reserve(worker);
+}
+
 bool is_filled_by_copies(const Worker& worker, Index bytes) {
-  // With half of the reserve left, since folders and logs take a little of it.
-  const Index whole = worker.info().disk_bytes;
-  return usable_bytes(worker) < bytes && room_for_copies(2 * unheld_bytes(worker), whole) > 0;
+  return usable_bytes(worker) < bytes && has_its_reserve(worker);
 }
 
 bool has_disk_just_changed(const Cluster& cluster, const Worker& worker) {

@@ -15,6 +15,8 @@ Index usable_bytes(const Worker& worker, Index freed = 0);
 Index unheld_bytes(const Worker& worker);
 // It has no room for a copy, or cannot write one. It gets neither ranks nor fragments.
 bool is_full(const Worker& worker);
+// Other programs have taken all but its floor.
+bool has_only_its_floor(const Worker& worker);
 // It lacks room for `bytes` more, and copies are what took it: they leave a reserve, which other
 // programs do not.
 bool is_filled_by_copies(const Worker& worker, Index bytes);

@@ -55,7 +55,9 @@ Standing standing_of(const Cluster& cluster, const Worker& worker) {
     return Standing::away;
   if (is_full(worker)) return Standing::full;
   if (worker.leaving) return Standing::stopping;
-  return worker.unfit_until > cluster.now ? Standing::unfit : Standing::fit;
+  // Its floor cannot grow, so it is a poor holder for any job but those that it was asked for.
+  const bool is_cramped = has_only_its_floor(worker) && !has_disk_just_changed(cluster, worker);
+  return is_cramped || worker.unfit_until > cluster.now ? Standing::unfit : Standing::fit;
 }
 
 std::vector<StorageNode> choose_storage(const Cluster& cluster, const StorageBasis& basis) {

@@ -27,6 +27,8 @@ std::string standing_note(const Cluster& cluster, const Worker& worker) {
   if (worker.is_hung) return "its disk does not answer";
   if (is_full(worker)) return "its disk is full, or cannot be written";
   if (const auto why = why_still_draining(cluster, worker)) return *why;
+  if (has_only_its_floor(worker))
+    return "its disk is full, but for the room that is held for saves";
   if (worker.unfit_until > cluster.now) return worker.note;
   if (worker.is_outdated()) return "it takes no new job until it has the coordinators' build";
   if (is_repeat_offender(cluster, worker)) return "it keeps failing; last, " + worker.note;
