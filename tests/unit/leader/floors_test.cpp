@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "leader/running_job.hpp"
+#include "leader/seeds.hpp"
 #include "planning/planner.hpp"
 
 namespace millrace::model {
@@ -39,6 +40,66 @@ TEST(Floors, ARankDoesNotStartOnADiskThatCannotHoldItsSave) {
   world.run_until([&] { return world.seen[job].step > 0; }, 10);
   EXPECT_THAT(world.status(job)["nodes"], testing::Not(testing::Contains("w0000")));
 }
+
+// Finished jobs take 40 to 95% of the fullest disk. While another job runs, one rack grows and
+// workers are drained.
+class Crowding {
+ public:
+  explicit Crowding(Index seed) : world_(6 + seed % 7 * 4, seed, 2 + seed % 5) {
+    world_.machines.counts_bytes = true;
+  }
+
+  void play() {
+    const Index workers = std::ssize(world_.machines.all);
+    for (Index count = 0; count < 6; ++count)
+      world_.run_until(world_.submit(small_case(workers / 4 * 4, 10)), "finished", 60);
+    const JobId job = world_.submit(small_case(1 + world_.pick(4), kEndless));
+    world_.run_until([&] { return world_.seen[job].saved_step >= 20; }, 60);
+    world_.run_for(1.5);
+
+    Index fullest = 0;
+    for (const auto& [name, machine] : world_.machines.all)
+      fullest = std::max(fullest, world_.machines.used_on(machine) + machine.floor.held);
+    share_ = world_.uniform(0.4, 0.95);
+    const auto size = static_cast<Index>(static_cast<double>(fullest) / share_);
+    for (Index more = world_.pick(workers / 2); more > 0; --more)
+      world_.machines.add(world_.machine(0).info.rack);
+    for (auto& [name, machine] : world_.machines.all) machine.info.disk_bytes = size;
+    const Json crew = world_.status(job)["nodes"];
+    bool keeps_its_workers = true;
+    for (Index drains = 1 + world_.pick(workers / 3); drains > 0; --drains) {
+      world_.run_for(world_.uniform(0, 10));
+      const NodeName& name = world_.machine(world_.pick(workers)).info.name;
+      keeps_its_workers = keeps_its_workers && std::count(crew.begin(), crew.end(), name) == 0;
+      world_.ask("drain", name);
+    }
+    world_.run_for(60);
+    require(world_.machines.refused_saves == 0, "{} copies of saves were refused",
+            world_.machines.refused_saves);
+    const World::Seen& seen = world_.seen[job];
+    // No other worker may have the room to be admitted in place of one that is drained.
+    require(seen.state == "running" ? seen.saved_step >= seen.step - 20
+                                    : !keeps_its_workers && seen.saved_step == seen.step,
+            "the job is {} at step {}, and has saved step {}", seen.state, seen.step,
+            seen.saved_step);
+  }
+
+  std::string story() const {
+    return fmt::format("{:.2f} full\n{}", share_, fmt::join(world_.notes, "\n"));
+  }
+
+ private:
+  World world_;
+  double share_ = 0;
+};
+
+class FloorSchedules : public testing::TestWithParam<Index> {};
+
+TEST_P(FloorSchedules, BackgroundWorkTakesNoRoomThatASaveNeeds) {
+  play<Crowding>(GetParam(), 250, &Crowding::play);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FloorSchedules, testing::Range<Index>(0, kShards));
 
 // Four workers on one host, and what a rank of their job needs.
 class OneHost : public testing::Test {
