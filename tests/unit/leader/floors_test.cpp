@@ -22,6 +22,7 @@ TEST(Floors, AJobSavesThoughOtherProgramsFillEveryDiskAndHoldsNothingOnceItHasEn
   world.run_for(1.5);
   for (auto& [name, machine] : world.machines.all) machine.foreign_bytes = machine.info.disk_bytes;
   world.run_for(20);
+  EXPECT_THAT(world.status(job)["warnings"].dump(), testing::HasSubstr("the disk is full"));
   world.replace_leader(2);
   world.run_until(job, "finished", 120);
   EXPECT_EQ(world.machines.refused_saves, 0);

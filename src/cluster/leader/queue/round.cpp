@@ -63,6 +63,17 @@ Index held_to_grow_back(const Job& job, Index idle, Index away) {
   return std::clamp<Index>(workers_lost_by(job) - (idle < needed ? away : 0), 0, idle);
 }
 
+// Whether enough workers are at hand, and they lack the room or would give it no quicker layout.
+bool would_not_grow_on(Cluster& cluster, Job& job, Workers workers) {
+  if (!job.run) return false;
+  const std::set<Worker*> members(job.run->members.begin(), job.run->members.end());
+  workers.insert(workers.end(), members.begin(), members.end());
+  const Index least = ranks_worth_a_restart(job);
+  if (std::ssize(workers) < least) return false;
+  const auto crew = choose_crew(cluster, job, std::move(workers), std::ssize(members));
+  return !crew || crew->layout.ranks() < least;
+}
+
 }  // namespace
 
 Index ranks_worth_a_restart(const Job& job) {
@@ -213,8 +224,10 @@ Workers Round::to_grow_on(const Job& job, Workers idle) const {
       down + std::ranges::count_if(free, [&](Worker* worker) { return !is_fit(*worker); });
   const Index own = std::min(workers_lost_by(job), std::ssize(idle));
   Index beyond = std::ssize(idle) - own;
-  for (const Job* other : running)
-    if (other != &job) beyond -= held_to_grow_back(*other, beyond, away);
+  for (Job* const other : running) {
+    const Index held = other != &job ? held_to_grow_back(*other, beyond, away) : 0;
+    if (held > 0 && !would_not_grow_on(cluster, *other, idle)) beyond -= held;
+  }
   idle.resize(own + beyond);
   return idle;
 }

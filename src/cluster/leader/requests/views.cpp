@@ -7,6 +7,7 @@
 #include "case/terms/wall_drags.hpp"
 #include "case/units.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/floors.hpp"
 #include "cluster/leader/data/kept_copies.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
@@ -146,7 +147,8 @@ std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
         "the flow is relaminarising: its wall stress or turbulent energy is near the laminar "
         "value; raise the Reynolds number or enlarge the box");
   if (job.run)
-    if (const auto delay = save_delay(cluster, job)) warnings.push_back(*delay);
+    for (const auto& trouble : {save_delay(cluster, job), warning_of_full_disks(job)})
+      if (trouble) warnings.push_back(*trouble);
   const auto& fallbacks = record.progress.fallbacks;
   if (!job.loss.warning.empty())
     warnings.push_back(job.loss.warning);
