@@ -227,9 +227,11 @@ has_lost_its_script() {
 }
 
 # Slurm says this both of a job that ended long ago, and of another user's that it keeps private.
+# It has other words for a task whose array it still knows.
 has_forgotten() {
   local said settings
-  ! said=$(LC_ALL=C scontrol --all show job "$1" 2>&1) && [[ $said == *"Invalid job id"* ]] || return 1
+  ! said=$(LC_ALL=C scontrol --all show job "$1" 2>&1) &&
+    [[ $said == *"Invalid job id"* || $said == *"Job $1 not found"* ]] || return 1
   [ "$2" != "$UID" ] || return 0
   settings=$(scontrol show config) && settings=$(grep '^PrivateData ' <<< "$settings") &&
     [[ ${settings,,} != *job* ]]

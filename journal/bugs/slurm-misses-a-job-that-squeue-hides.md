@@ -14,6 +14,9 @@ the message names the mark to remove. The variables are cleared too, since they 
 Clearing the variables alone would have passed the first report. Removing the mark at the end was my first idea, but a word
 added to it lets Slurm's answer prevail where there is one. The mark's inode could tell a copy at another site from a shared folder, but not on every file system, so that case asks.
 
-**Test.** `tests/system/test_slurm_marks.py`. It was also run on a real Slurm with two partitions.
+The first fix knew only "Invalid job id". A real Slurm says "Job 1_0 not found" of a forgotten task while others of its array are left, so
+a failed task could not be submitted again until the whole array had ended.
+
+**Test.** `tests/system/test_slurm_marks.py`. It was also run on a real Slurm with two partitions, and with an array.
 
 **Cost.** The folder of a killed or cancelled job, taken to another site or by another user of a private one, needs one `rm`.

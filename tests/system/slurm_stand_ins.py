@@ -43,6 +43,7 @@ wait""",
 [[ $2 != config ]] || { echo "PrivateData             = ${PRIVATE:-none}" && exit; }
 if [[ $3 == job ]]; then
   [[ " $LIVING $UNLISTED " != *" $4 "* ]] || exit 0
+  [[ " $LIVING " != *" ${4%_*}_"* ]] || { echo "Job $4 not found" && exit 1; }
   echo "slurm_load_jobs error: ${FAILURE:-Invalid job id specified}" >&2 && exit 1
 fi
 [[ $3 != all || -z $REMAINING ]] || NODES=$REMAINING

@@ -42,6 +42,11 @@ def test_a_job_that_slurm_has_forgotten_gives_way(allocation, case, tmp_path, ma
     assert not (out / ".used-by-5").exists()
 
 
+def test_a_forgotten_task_gives_way_while_its_array_goes_on(allocation, case, tmp_path):
+    out = marked_folder(tmp_path, "5_0", OWN, "unnamed")
+    assert status_of(allocation(case(), out, LIVING="5_1")) == 0
+
+
 def test_a_finished_job_can_be_extended_on_another_slurm_cluster(allocation, case, tmp_path):
     out = tmp_path / "out"
     assert status_of(allocation(case(), out, SLURM_CLUSTER_NAME="first")) == 0
