@@ -110,7 +110,21 @@ TEST(RecordStore, ARowWithAFlippedBitIsNotStored) {
   EXPECT_TRUE(cluster[0].etcd.list("tail/").empty());
 }
 
-// As if the bit had flipped just before the entry got its checksum.
+TEST(RecordStore, ARowThatChangesJustBeforeItsEntrysSealIsNotStored) {
+  TestCluster cluster(1);
+  cluster.start_all();
+  TestLeader writer(cluster[0]);
+  Entries entries(cluster[0].site, cluster[0].etcd, writer.term);
+  entries.load();
+  const std::vector<LogChange> logs{{"job", rows_between(1, 5)}};
+  FileStore files(cluster[0].site);
+  Changes changes;
+  const EntryCheck check = RowLog(files).apply(logs, changes);
+  changes.values.at("tail/job/000000000000000001")->at(20) ^= 1;
+  EXPECT_THROW(entries.commit(changes, check), WrongBits);
+  EXPECT_TRUE(cluster[0].etcd.list("tail/").empty());
+}
+
 TEST(RecordStore, ARowThatWasStoredWithAFlippedBitIsLostAndNotShown) {
   TestCluster cluster(1);
   cluster.start_all();

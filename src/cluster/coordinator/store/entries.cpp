@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/wrong_bits.hpp"
 #include "cluster/coordinator/store/seals.hpp"
 
 namespace millrace::coordinator {
@@ -169,7 +170,7 @@ void Entries::mend() {
   if (spare_log_ && spare_log_->is_due()) renew_spare_log();
 }
 
-void Entries::commit(const Changes& changes) {
+void Entries::commit(const Changes& changes, const EntryCheck& check) {
   Changes sent;
   for (const std::string& prefix : changes.removed_prefixes) {
     for (auto next = shares_.lower_bound(prefix);
@@ -186,6 +187,11 @@ void Entries::commit(const Changes& changes) {
     }
     std::string stored = sealed(key, *value);
     digest_ += shares_[key] = share_of_digest(key, stored);
+    if (check) {
+      const std::optional<std::string_view> within = unsealed(key, stored);
+      if (!within) throw WrongBits("an entry of the records");
+      check(key, *within);
+    }
     sent.values[key] = std::move(stored);
   }
   term_.require_lasting();

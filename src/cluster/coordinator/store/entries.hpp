@@ -13,6 +13,9 @@ struct LoadedEntries {
   bool is_complete = true;  // otherwise something else is lost too, and nothing says what
 };
 
+// Is given a key, and its value as that lies under its new seal. It throws to prevent the commit.
+using EntryCheck = std::function<void(const std::string&, std::string_view)>;
+
 // For one thread at a time.
 class Entries {
  public:
@@ -28,7 +31,7 @@ class Entries {
   // are not complete, after which they count as complete. Throws as Term::commit does.
   void mend();
   // One transaction, after `mend`. Throws as Term::commit does.
-  void commit(const Changes& changes);
+  void commit(const Changes& changes, const EntryCheck& check = {});
 
  private:
   std::vector<Values> copies_of_others() const;

@@ -86,7 +86,8 @@ std::map<JobId, std::vector<Row>> RowLog::load(LoadedEntries& entries) {
   return unsaved;
 }
 
-void RowLog::apply(const std::vector<LogChange>& logs, Changes& into) {
+EntryCheck RowLog::apply(const std::vector<LogChange>& logs, Changes& into) {
+  std::map<std::string, std::span<const Row>> appended;  // by key
   const std::lock_guard lock(mutex_);
   for (const LogChange& change : logs) {
     const JobId& job = change.job;
@@ -103,8 +104,9 @@ void RowLog::apply(const std::vector<LogChange>& logs, Changes& into) {
     if (change.saved) into.values[kSaved + job] = std::to_string(change.saved->value);
     if (change.append.empty()) continue;
     Log& log = logs_[job];
-    auto& packed = into.values[key_for(kTails, job, log.last() + 1)];
-    require_packed(bytes_of(packed.emplace(pack(change.append))), change.append);
+    const std::string key = key_for(kTails, job, log.last() + 1);
+    into.values[key] = pack(change.append);
+    appended[key] = change.append;
     for (const Row& row : change.append) {
       if (row.step != log.last() + 1)
         fail("row {} cannot follow row {} of job {}", row.step, log.last(), job);
@@ -114,6 +116,10 @@ void RowLog::apply(const std::vector<LogChange>& logs, Changes& into) {
     log.appended = monotonic_seconds();
     with_tails_.insert(job);
   }
+  return [appended = std::move(appended)](const std::string& key, std::string_view value) {
+    if (const auto rows = appended.find(key); rows != appended.end())
+      require_packed(bytes_of(value), rows->second);
+  };
 }
 
 std::optional<Changes> RowLog::seal(const Head& transaction) {

@@ -22,9 +22,9 @@ class RowLog {
   // Any of those may be a leader::lost_row.
   std::map<JobId, std::vector<Row>> load(LoadedEntries& entries);
 
-  // These two throw WrongBits if a row has changed in memory. That ends the term, and the next
-  // leader has it from etcd, or from the worker.
-  void apply(const std::vector<LogChange>& logs, Changes& into);
+  // The check that this returns, which refers to `logs`, throws WrongBits if a row has changed in
+  // memory. So does `seal`. That ends the term, and the next leader has it from etcd or the worker.
+  [[nodiscard]] EntryCheck apply(const std::vector<LogChange>& logs, Changes& into);
   // The changes that seal one tail, if any is due. It writes a file for `transaction`.
   std::optional<Changes> seal(const Head& transaction);
 

@@ -56,9 +56,9 @@ void RecordStore::commit(const Batch& batch) {
     if (is_large) reference = files_.write(term_.next_head(), text_of(*contents));
     changes.values[kInlineFiles + key] = is_large ? std::nullopt : as_text(contents);
   }
-  rows_.apply(batch.logs, changes);
+  const EntryCheck check = rows_.apply(batch.logs, changes);
   users_.take_changes(changes);
-  entries_.commit(changes);
+  entries_.commit(changes, check);
 }
 
 void RecordStore::set_user(const std::string& name,
