@@ -29,7 +29,7 @@ listing, die, and have their last request arrive later.
 | Writer | Bound to | Why |
 | --- | --- | --- |
 | A whole export | The release, the held datasets, the save's checksums, the options, and the text of `summary.json` | A restored job can use a save's id again. A summary tells the job's state and warnings, which change without a save. It binds only once its files are made, so a mistyped option binds nothing |
-| Parts | The same, with the count of parts in place of the summary | The job may be amended between two parts, which must not split them. So the mark also keeps the status and settings that the first part was given, and all write those |
+| Parts | The same, with the count of parts in place of the summary | The job may be amended between two parts, which must not split them. So the mark also keeps the status and settings that the first part was given, and all write those. Only `final_field` binds too: parts that were run again after it was turned on wrote no field, and exited 0 |
 | An archive | The job and `--aligned` | Its notes keep it to one flow, so a snapshot's step decides its numbers. A batch's name has a digest of its files' times, since the cluster may have lost records between two tries |
 
 The first plan for archives was a claim on each file's bytes. It was dropped on reading `extend`, which rewrites the case's text
@@ -47,12 +47,14 @@ its own name. With no lock, a second archive from another folder is no longer re
 | An archive's note | A later one is stored, and the latest is never removed |
 | A batch of records | A longer batch that contains it is stored. Two of the same span never remove each other. A late write can bring one back, which repeats times as an interruption does |
 | A kept shard that read back wrongly | It could not be late, since the next try writes that name again. It now stays, with an empty `.doubted` file beside it that keeps it from being trusted by its size |
-| A kept copy's other files | They are named by their checksums, and belong to saves that the job has left behind |
+| A kept copy's other files | They are named by their checksums, and belong to saves that the job has left behind. A fallback seemed to break that, but it only feeds a rebuild, and the job's own save never goes back |
 
-`pack` writes only to folders.
+`pack` writes only to folders, as it always has.
 
 ## The cost
 
-A repeat with another save has another address. An export that 0.5.0 began cannot be finished, only made again. A prefix has three hidden
+A repeat with another save has another address. The Python package at first went on returning the prefix, which had the older results, and hid the
+remark. It now reads the command's last line, and the remark is a warning. If a flow that was given up leaves its note late, the
+archive refuses the living flow too from then on: a note does not tell whether its writer went on to send anything. An export that 0.5.0 began cannot be finished, only made again. A prefix has three hidden
 files of votes, and the mark of an export by parts holds the job's status. Gone are the lock's three requests every 4 s, a listing and two reads for
 each file, and the wait of 20 s after a kill.

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from typing import Any, Union
 
 from .program import BadInput, Error, JobFailed, StrPath, assignments, call, options, toml
-from .results import Results, export_options, with_commas
+from .results import Results, export_options, results_in, with_commas
 
 # Long enough for coordinators to start again after a power cut.
 LONGEST_OUTAGE_SECONDS = 600
@@ -221,8 +221,7 @@ class Job:
 
     def export(self, out: StrPath, **choices: Any) -> Results:
         """With the choices that `results.export_options` takes."""
-        self._call("export", export_options(out, **choices))
-        return Results(out)
+        return results_in(out, self._call("export", export_options(out, **choices)))
 
     def archive(
         self,
@@ -233,8 +232,10 @@ class Job:
         staging: StrPath | None = None,
     ) -> Results:
         """Moves its snapshots and records into a folder within `out`, until the job ends."""
-        self._call("archive", options(out=out, keep=keep, aligned=aligned, staging=staging))
-        return Results(os.path.join(out, f"job-{self.id}-{self.status()['submitted']:.0f}"))
+        flags = options(out=out, keep=keep, aligned=aligned, staging=staging)
+        printed = self._call("archive", flags)
+        name = f"job-{self.id}-{self.status()['submitted']:.0f}"
+        return results_in(os.path.join(out, name), printed)
 
     def pack(self, out: StrPath, *, part: str | None = None) -> None:
         self._call("pack", options(out=out, part=part))

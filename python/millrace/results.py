@@ -125,8 +125,7 @@ class Results:
 
     def export(self, out: StrPath, **choices: Any) -> Results:
         """Exports the results of a `run` again, with the choices that `export_options` takes."""
-        call("export", export_options(out, **choices), self.folder)
-        return Results(out)
+        return results_in(out, call("export", export_options(out, **choices), self.folder))
 
     def _snapshot(self, step: int) -> Path:
         return self.folder / "snapshots" / f"step_{step:09}.h5"
@@ -146,6 +145,13 @@ def as_branch(group: xr.Dataset, heights: int) -> xr.Dataset:
         if group.sizes.get(y, heights) < heights:
             return group.rename({y: folded})
     return group
+
+
+def results_in(place: StrPath, printed: str) -> Results:
+    """In S3 they may have gone to a subfolder, which the command's last line then names."""
+    if str(place).startswith("s3://"):
+        return Results(printed.splitlines()[-1].removeprefix("The results are in "))
+    return Results(place)
 
 
 def export_options(

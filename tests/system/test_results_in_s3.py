@@ -305,6 +305,14 @@ def test_parts_stay_together_though_the_case_changes_between_them(server, cluste
     millrace("check", fetch(server, "bucket/amended", tmp_path / "copy") / "final.h5")
 
 
+def test_parts_that_are_run_again_follow_an_amended_final_field(server, cluster):
+    for is_wanted in False, True:
+        cluster.command("amend", 1, "--set", f"output.final_field={json.dumps(is_wanted)}")
+        (used,) = {export_to(server, cluster, "bucket/wanted", "--part", part)
+                   for part in ("1/2", "2/2")}
+        assert ("final.h5" in server.names_in(used)) == is_wanted
+
+
 def test_a_repeat_with_another_save_or_other_options_goes_to_a_subfolder(server, cluster, tmp_path):
     words = "export", 1, "--out", "s3://bucket/study"
     cluster.command("archive", *words[1:], "--keep", env=server.environment())
@@ -326,6 +334,19 @@ def test_a_repeat_with_another_save_or_other_options_goes_to_a_subfolder(server,
     assert set(results_in(server, used[-1])) == {
         str(name) for name in visible_files(cluster.export(1, tmp_path / "out", "--no-fields"))}
     assert not any(head.startswith("DELETE") for head in server.changes)
+
+
+def test_python_names_the_subfolder_that_has_the_results(server, cluster, package, monkeypatch):
+    for name, value in server.environment().items():
+        monkeypatch.setenv(name, value)
+    job, out = package.Cluster(cluster.folder).job(1), "s3://bucket/python"
+    assert repr(job.export(out)) == f"Results('{out}')"
+    assert re.fullmatch(rf"Results\('{out}/job-1-\d+'\)", repr(job.archive(out, keep=True)))
+    extend(cluster, 30)
+    with pytest.warns(UserWarning, match="goes to"):
+        assert f"'{out}/step_000000030-" in repr(job.export(out))
+    with pytest.warns(UserWarning, match="goes to"):
+        assert "/aligned-" in repr(job.archive(out, aligned=True))
 
 
 @pytest.mark.parametrize("at, method, cells, options", [
@@ -396,6 +417,18 @@ def test_two_flows_that_are_archived_at_once_do_not_mix(server, cluster):
         may_pass.set()
         assert archive.wait(120) == 2
     assert not results_in(server, prefix) and cluster.status(1)["snapshots"] == [10, 20]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="a note does not tell whether its writer went on to send anything")
+def test_a_late_note_of_a_flow_that_was_given_up_does_not_stop_the_archive(server, cluster):
+    words, status = ("archive", 1, "--out", "s3://bucket/noted-late"), cluster.status(1)
+    cluster.command(*words, env=server.environment())
+    note = {"format": 1, "attempt_date": status["history"][0]["date"] + 1, "saved_step": 10}
+    prefix = f"bucket/noted-late/job-1-{status['submitted']:.0f}"
+    server.send("PUT", f"{prefix}/.millrace-histories/late", json.dumps(note).encode())
+    if "put back" in cluster.command(*words, env=server.environment(), status=None).stderr:
+        pytest.fail("the flow that the archive has is refused")
 
 
 @pytest.mark.parametrize("left", [".millrace-job", ".millrace-job-in-2-parts", "final.h5"])

@@ -202,7 +202,7 @@ void follow(Client& client, const ArchiveOptions& options) {
       release.flush();
       records.catch_up(status.at("saved_step"), is_last);
       if (failure) std::rethrow_exception(failure);
-      if (is_last) return;
+      if (is_last) break;
     } catch (const Unreachable& error) {
       progress.announce(fmt::format("Waiting: {}", error.what()));
     } catch (const Superseded& error) {
@@ -211,6 +211,7 @@ void follow(Client& client, const ArchiveOptions& options) {
       drain.begin_again();
     }
   }
+  if (archive.s3) archive.s3->tell_of_address();
 }
 
 }  // namespace

@@ -122,12 +122,13 @@ void export_to_folder(const ExportRequest& request, Client& client, const std::s
 // Throws BadInput for options that the job rules out.
 Binding binding_of(const ExportRequest& request, HeldJob& job) {
   const ExportOptions options = options_for(request, job.settings().grid);
+  const bool has_final_field = job.settings().output.final_field;  // `amend` changes it at once
   Json cells;
   if (const auto& box = options.box) cells = *box;
   return {{version(), job.contents(), part_in(request).value_or(Part{0, 0}).count, cells,
            options.stride, options.statistics_from, options.statistics_to, options.fields,
            request.aligned, chosen_variables(options.variables, job.settings()),
-           options.single_precision, static_cast<Index>(options.storage)},
+           options.single_precision, static_cast<Index>(options.storage), has_final_field},
           fmt::format("step_{:09}", job.status().at("saved_step").get<Index>())};
 }
 
@@ -168,7 +169,7 @@ void export_to_s3(const ExportRequest& request, Client& client, const std::strin
     step = job.status().at("saved_step");
   });
   tell_of_export(request, id, step);
-  fmt::print("The results are in {}\n", s3.address());
+  s3.tell_of_address();
 }
 
 }  // namespace

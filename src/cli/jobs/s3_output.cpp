@@ -149,7 +149,8 @@ Json S3Output::bind(const Binding& wanted) {
     if (mark.is_null() || mark.value("contents", Json()) != own["contents"]) continue;
     if (address == subfolder)
       remark(fmt::format(
-          "{} was begun with another save, other options or an earlier release, so this goes to {}",
+          "Warning: {} was begun with another save, other options or an earlier release, so this "
+          "goes to {}",
           prefix_, subfolder));
     return mark.at("notes");
   }

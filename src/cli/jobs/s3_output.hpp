@@ -44,6 +44,8 @@ class S3Output {
   Json bind(const Binding& wanted);
 
   const std::string& address() const { return address_; }
+  // As a command's last line, which scripts and the Python package read.
+  void tell_of_address() const { fmt::print("The results are in {}\n", address_); }
   const Place& place() const { return *place_; }
   std::unique_ptr<Place> open_within(std::string_view subfolder) const;
   // What it held before this command's files, less what that has removed.
