@@ -8,7 +8,7 @@ came from the turbulent speed of its gradient, which is a fraction of the lamina
 **Cause.** Only `initial.kind = "laminar"` showed that a flow was laminar, and a branch has another kind.
 
 **Fix.** Between a gradient and a flow rate, the field's own bulk velocity says which of the two speeds it has. A save
-records it, and in a file one line at each height is enough. The other use of that guess, the swing of a tide, went with
+records it, and a file's is summed. The other use of that guess, the swing of a tide, went with
 [the bending of starts](../inherited-phases.md).
 
 A mark that passes from parent to child lost. A user may add a disturbance to a laminar file, a turbulent flow may decay, and no older

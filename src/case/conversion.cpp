@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "base/json.hpp"
 #include "case/drives.hpp"
+#include "case/friction.hpp"
 #include "case/pulsed_bulk.hpp"
 #include "case/reached_flow.hpp"
 #include "case/scales.hpp"
@@ -57,11 +58,24 @@ Case among_obstacles_of(const Case& parent, const Case& child) {
   return among;
 }
 
+// The speed of a smooth, empty channel under that gradient, over the one that is expected.
+double gain_without_obstacles(const Case& settings) {
+  const double speed = unturned_speed(settings);
+  if (settings.flow.bulk_velocity || settings.flow.geostrophic_wind || speed == 0) return 1;
+  const double friction = std::sqrt(std::abs(mean_push(settings)[0]));
+  return bulk_velocity_for(friction, settings.flow.viscosity) / speed;
+}
+
 // Eddies go by the push, whatever the obstacles take of it, and what those leave of the speed can
-// only be guessed. So new ones never slow a start, and their removal never speeds it up.
+// only be guessed. So new ones never slow a start, and their removal never speeds it up. The error
+// of that guess cancels between two gradients, but not after a flow rate.
 Drive drive_of_child(const Case& child, const Case& parent) {
-  Drive drive = drive_of(among_obstacles_of(parent, child), parent);
-  const double among = norm(drive.through), own = norm(drive_of(child, parent).through);
+  const Case hindered = among_obstacles_of(parent, child);
+  Drive drive = drive_of(hindered, parent);
+  const double among = norm(drive.through);
+  const double own =
+      std::max(norm(drive_of(child, parent).through),
+               parent.flow.bulk_velocity ? among * gain_without_obstacles(hindered) : 0);
   if (own > among && among > 0) {
     const double speed = std::clamp(norm(drive_of(parent, child).through), among, own);
     for (double& part : drive.through) part *= speed / among;
@@ -307,9 +321,14 @@ Conversion between_speeds(Case parent, double time, const Case& child,
   return between_histories(parent, time, child, flow_at_phase(child, phase, time));
 }
 
+double pulse_after(const Conversion& conversion, double bulk, const Case& child) {
+  return pulse_in_start(bulk + conversion.through[0] - through_flow(child)[0], child);
+}
+
 // A ratio. It leaves out the pulsation, which may take the flow rate through 0.
 double excess_over_flow_rate(const Conversion& conversion, double bulk, const Case& child) {
-  return (bulk - first_pulse_of_bulk(child) + conversion.through[0]) / through_flow(child)[0];
+  return (bulk - pulse_after(conversion, bulk, child) + conversion.through[0]) /
+         through_flow(child)[0];
 }
 
 bool same_but_for_capitals(std::string_view a, std::string_view b) {
@@ -336,7 +355,17 @@ Conversion conversion_between(const Case& parent, double time, double first_x, c
     phases.pulsation = next_pulsation_phase(parent, time, child, conversion);
   if (inherits_oscillation(parent, child))
     phases.oscillation = next_oscillation_phase(parent, time, begin, child, conversion);
-  return conversion;
+  // The speed under a gradient may be far above its estimate. A mean w that turns into u is
+  // unknown.
+  if (!bulk_velocity || parent.flow.bulk_velocity || !is_held_to_flow_rate(child) ||
+      conversion.mean_matrix[0][1] != 0)
+    return conversion;
+  Case heir = child;
+  inherit(conversion.inherited, heir);
+  const double bulk = (conversion.factor + conversion.mean_matrix[0][0]) *
+                      (bulk_velocity() - conversion.walls_before[0]);
+  if (share_within_flow_rate(conversion, bulk, heir) == 1) return conversion;
+  return within_flow_rate(conversion, bulk, parent.grid, heir);
 }
 
 Conversion conversion_of_foreign(const Grid& from, double first_x, double first_z,
@@ -404,7 +433,8 @@ bool is_held_to_flow_rate(const Case& child) {
 
 double share_within_flow_rate(const Conversion& conversion, double bulk, const Case& child) {
   const double share =
-      (through_flow(child)[0] + first_pulse_of_bulk(child) - conversion.through[0]) / bulk;
+      (through_flow(child)[0] + pulse_after(conversion, bulk, child) - conversion.through[0]) /
+      bulk;
   return excess_over_flow_rate(conversion, bulk, child) > kMostExcess && share > 0 && share < 1
              ? share
              : 1;
@@ -413,7 +443,8 @@ double share_within_flow_rate(const Conversion& conversion, double bulk, const C
 Conversion within_flow_rate(Conversion conversion, double bulk, const Grid& from,
                             const Case& child) {
   const double share = share_within_flow_rate(conversion, bulk, child);
-  const double wanted = through_flow(child)[0], steady = bulk - first_pulse_of_bulk(child);
+  const double wanted = through_flow(child)[0],
+               steady = bulk - pulse_after(conversion, bulk, child);
   // No scaling helps a flow that runs the other way, so the parabola makes up the difference.
   if (steady * wanted < 0 && excess_over_flow_rate(conversion, bulk, child) < 1 / kMostExcess)
     conversion.through[0] = wanted - steady;

@@ -5,6 +5,7 @@
 #include "base/portable_math.hpp"
 #include "case/bisection.hpp"
 #include "case/drives.hpp"
+#include "case/phases.hpp"
 #include "case/scales.hpp"
 
 namespace millrace::inline cases {
@@ -43,6 +44,13 @@ bool stays_laminar(const Case& settings) {
   return settings.initial.kind == StartKind::laminar && settings.flow.viscosity > 0 &&
          rotation_rate(settings) == 0 && !terms::traits_of(settings).pulls_wall &&
          resistance_of(settings).at(1) == 0 && !is_buoyant(settings);
+}
+
+double pulse_in_start(double excess, const Case& settings) {
+  const auto& pulsation = drives_of(settings).pulsation;
+  if (!pulsation || !settings.flow.bulk_velocity || !origins_of(settings).given.pulsation)
+    return first_pulse_of_bulk(settings);
+  return std::clamp(excess, -std::abs(pulsation->amplitude), std::abs(pulsation->amplitude));
 }
 
 // The friction is that of the steady flow, or else of the swing itself, if that is greater.

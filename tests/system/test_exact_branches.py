@@ -5,6 +5,7 @@ import json
 import h5py
 import numpy as np
 import pytest
+import xarray as xr
 
 from archives import STORED, opened
 from bent_starts import DRIVES, DT, RUNNING_STEPS
@@ -191,6 +192,15 @@ def test_a_flow_that_is_turned_round_goes_on_as_its_own_image(run, wavenumber):
         assert np.abs(child["w"].mean((1, 2)) + whole["w"].mean((1, 2))).max() < 1e-9
 
 
+@pytest.mark.parametrize("walls", [swinging(2.0), swinging(0.0), swinging(1.0, amplitude=1.0)])
+def test_another_oscillation_leaves_the_field_as_it_is(run, walls):
+    flow = {"flow": {"viscosity": 0.02, "bulk_velocity": 1.0}}
+    parent = run("parent", 27, **flow, **swinging(1.0))
+    for kind in "job", "file":
+        child = run(kind, {"steps": 1, "dt": 1e-11}, **flow, **walls, initial=parent[kind])
+        assert_same_flow(child["out"], parent["out"], 1e-8)
+
+
 def test_a_parent_that_is_laminar_by_descent_is_converted_as_a_laminar_one(run):
     pushed = {"flow": {"viscosity": 2e-4, "pressure_gradient": 6e-4}}
     first = run("first", 1, **pushed, initial={"kind": "laminar"})
@@ -213,6 +223,65 @@ def test_an_obstacle_does_not_change_a_start_under_the_same_drive(run, tmp_path)
         assert read_summary(job["out"])["conversion"]["changes"] == []
         assert read_rows(job["out"])[0]["turbulent_energy"] > 0.9 * read_rows(
             bare["out"])[0]["turbulent_energy"]
+
+
+def test_a_flow_through_a_hedge_keeps_its_speed_between_a_gradient_and_a_flow_rate(run, tmp_path):
+    """The drag is so dense that the case expects a small part of the speed that the flow has."""
+    hedge = np.zeros((16, 12, 24))
+    hedge[:5, :3, 4:6] = 400.0
+    forces = [{"path": write(tmp_path / "hedge.h5", quadratic_drag=hedge)}]
+    time, pushed = {"steps": 5, "dt": 1e-4}, {"re_tau": 150}
+    bare = run("bare", time, flow=pushed)
+    hedged = run("hedged", time, flow=pushed, forces=forces, initial=bare["job"])
+    rate = {"viscosity": 1 / 150, "bulk_velocity": read_rows(hedged["out"])[-1]["bulk_velocity"]}
+    for kind in "job", "file":
+        held = run(f"held-{kind}", time, flow=rate, forces=forces, initial=hedged[kind])
+        back = run(f"back-{kind}", time, flow=pushed, forces=forces, initial=held[kind])
+        for job in held, back:
+            assert read_summary(job["out"])["conversion"]["scale"] == pytest.approx(1, abs=1e-6)
+
+
+@pytest.mark.parametrize("parent_amplitude, steps, phase", [
+    (None, 9, 4.7), (None, 9, 1.6), (0.9, 9, 4.7), (0.9, 26, 1e-9)])
+def test_a_phase_far_from_the_fields_adds_only_a_uniform_velocity(
+        run, parent_amplitude, steps, phase):
+    """The pulsating parents end at their crest and in their trough."""
+    steady = {"flow": {"viscosity": 0.02, "bulk_velocity": 1.0}}
+    parent = run("parent", steps,
+                 **pulsed(parent_amplitude, bulk_velocity=1.0) if parent_amplitude else steady)
+    before = read_rows(parent["out"])[-1]
+    jump = 1 + 0.9 * np.sin(phase) - before["bulk_velocity"]
+    for kind in "job", "file":
+        child = run(kind, ONE_STEP, **pulsed(0.9, phase=phase, bulk_velocity=1.0),
+                    initial=parent[kind])["out"]
+        assert read_rows(child)[0]["turbulent_energy"] == pytest.approx(
+            before["turbulent_energy"], rel=1e-4)
+        assert (read(child)["u"] - read(parent["out"])["u"]).mean((1, 2)) == pytest.approx(
+            jump, abs=1e-4)
+    assert f"{jump:.3g} is added to u" in str(read_summary(child)["conversion"])
+
+
+def test_what_a_branch_lacks_of_its_parents_steps_falls_with_their_size(run):
+    def difference(parts):
+        def steps(name, count, **more):
+            return run(f"{name}-{parts}", {"steps": count * parts, "dt": 0.02 / parts}, solver={},
+                       **FLOWS["a tide over hills"], **more)
+
+        child = steps("child", 10, initial=steps("parent", 27)["job"])
+        return np.abs(read(child["out"])["u"] - read(steps("whole", 37)["out"])["u"]).max()
+
+    assert difference(2) < difference(1) / 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the first job's attributes")
+def test_a_field_from_a_series_of_two_jobs_goes_on_in_its_own_phase(run, tmp_path):
+    fields = [xr.load_dataset(run(name, 5, **pulsed(3.0, phase=phase, pressure_gradient=0.05))[
+        "out"] / "final.h5", engine="h5netcdf") for name, phase in (("a", 1.0), ("b", 2.0))]
+    xr.concat(fields, "job").isel(job=1).to_netcdf(tmp_path / "cut.nc", engine="h5netcdf")
+    child = run("child", ONE_STEP, **TIDE,
+                initial={"kind": "file", "path": "cut.nc", "field_time": 0.1})
+    phases = read_summary(child["out"])["conversion"]["inherited"]["phases"]
+    assert phases["pulsation"] == pytest.approx(2 + 0.2 * np.pi / 0.7)
 
 
 @pytest.fixture

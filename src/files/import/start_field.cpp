@@ -8,6 +8,7 @@
 #include "case/drives.hpp"
 #include "case/idle_keys.hpp"
 #include "case/precision.hpp"
+#include "case/pulsed_bulk.hpp"
 #include "case/unused_start.hpp"
 #include "files/import/cans_evidence.hpp"
 #include "files/import/filled_ground.hpp"
@@ -87,7 +88,9 @@ class CheckedField : public ArraySource {
       const FlowThroughWall upper =
           flow_through_wall(found_.grid, *found_.arrays, found_.grid.ny());
       // It is judged against the flow rate without the pulsation, which may take that through 0.
-      survey.bulk_velocity -= first_pulse_of_bulk(settings_) / settings_.initial.scale.value_or(1);
+      const double scale = settings_.initial.scale.value_or(1), bulk = survey.bulk_velocity;
+      const double excess = scale * bulk - settings_.flow.expected_bulk_velocity;
+      survey.bulk_velocity -= pulse_in_start(excess, settings_) / scale;
       if (!may_be_unwritten("u")) survey.empty_share = 0;
       if (!found_.knows_its_case) require_flow_along_drive(survey, found_.grid, settings_);
       require_plausible(survey, settings_, found_.conversion.factor);
@@ -112,6 +115,7 @@ class CheckedField : public ArraySource {
           require_working_buoyancy(settings_, scalar);
       const double through_walls =
           std::max(std::hypot(lower.mean, lower.rms), std::hypot(upper.mean, upper.rms));
+      survey.bulk_velocity = bulk - first_pulse_of_bulk(settings_) / scale;
       return lost_parts(survey, factor * through_walls, settings_);
     } catch (const BadInput&) {
       throw;

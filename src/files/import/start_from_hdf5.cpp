@@ -191,8 +191,11 @@ class FieldFile : public StoredVelocity {
             "to the field's time",
             doubt);
       if (has_wall_wave(*parent) && has_wall_wave(settings)) require_own_x(*parent, time, first_x);
-      return conversion_between(*parent, time, first_x, settings, first_z,
-                                [&] { return rough_bulk_velocity(grid); });
+      std::optional<double> bulk;
+      return conversion_between(*parent, time, first_x, settings, first_z, [&] {
+        if (!bulk) bulk = bulk_velocity(grid);
+        return *bulk;
+      });
     }
     if (settings.initial.field_time)
       fail("it carries no case of millrace's, so initial.field_time has no effect; remove it");
@@ -209,15 +212,14 @@ class FieldFile : public StoredVelocity {
   }
 
  private:
-  // From one line along x at each height.
-  double rough_bulk_velocity(const Grid& grid) {
-    std::vector<double> line(grid.nx);
+  double bulk_velocity(const Grid& grid) {
+    std::vector<double> plane(grid.nz * grid.nx);
     double sum = 0;
     for (Index j = 0; j < grid.ny(); ++j) {
-      read("u", View::packed(line.data(), {{j, j + 1}, {0, 1}, {0, grid.nx}}));
-      sum += std::reduce(line.begin(), line.end()) * grid.dy(j);
+      read("u", View::packed(plane.data(), {{j, j + 1}, {0, grid.nz}, {0, grid.nx}}));
+      sum += std::reduce(plane.begin(), plane.end()) * grid.dy(j);
     }
-    return sum / (static_cast<double>(grid.nx) * height_of(grid));
+    return sum / (static_cast<double>(plane.size()) * height_of(grid));
   }
 
   // A library for netCDF leaves these marks, and millrace does not.
