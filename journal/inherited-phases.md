@@ -55,13 +55,30 @@ The largest difference in a velocity between a whole run of 50 steps and a branc
 | Over hills | 3e-7 | 7e-7 |
 
 What is left is a step's memory: two earlier pressures, and the trend at each turbine's disc. A start finds those anew. A file has no
-more than one pressure, so a branch from a job does not take them either, and both kinds stay alike. Steep ground shows it most, but it stays under the step's own error:
+more than one pressure, so a branch from a job does not take them either, and both kinds stay alike. Steep ground shows it most:
 
 | Ten steps after a branch at step 67 | The branch's difference | That of a run with half the step |
 | --- | --- | --- |
 | A strong tide over a dyke of 2 x 2 cells | 2.2e-3 | 3.2e-3 |
 | Cubes under a steady gradient | 2e-6 | 1.3e-4 |
 | Cubes under a pulsating flow rate | 7e-6 | 2.7e-4 |
+
+That it is only the step's error shows in how it falls. These are with the default scheme, 0.2 time units after a branch at 0.54:
+
+| dt | 0.02 | 0.01 | 0.005 | 0.0025 |
+| --- | --- | --- | --- | --- |
+| A wave and a pulsation | 1.8e-5 | 2.1e-6 | 2.6e-7 | 3.2e-8 |
+| A turbine | 2.0e-5 | 4.8e-6 | 1.2e-6 | 3.0e-7 |
+| A tide over hills | 3.5e-4 | 2.0e-5 | 7.4e-7 | 1.5e-7 |
+| A strong tide over a dyke | 3.3e-2 | 2.0e-3 | 9.4e-5 | 2.4e-5 |
+
+Over ground and with the turbine, halving the step changes the whole run by more. Between flat walls it changes it by only a sixth as much.
+
+## A series of several jobs
+
+xarray gives a field that is cut from a series the attributes of the first, and so another job's phases. Variables would keep them apart.
+But a variable without dimensions breaks every script that reads `file[name][:]` for all names. One with a dimension of its own has not been tried.
+`test_a_field_from_a_series_of_two_jobs_goes_on_in_its_own_phase` is expected to fail.
 
 ## What stays
 
