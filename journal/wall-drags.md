@@ -32,11 +32,38 @@ cell must have 5% of their drag, or the tails of smooth maps would join a rotor 
 What the rule still cannot know:
 
 - A lone crown that is narrower than it is high, and has no drag beneath it, is taken for a rotor.
-- A rotor that is mapped with a dense tower is taken for a tree.
-- Each map is judged alone. A hedge whose upper half is in another map has only its lower half counted.
-- A uniform drag from wall to wall of a closed channel is no wall's, though a `[canopy]` of height 2 is the lower one's.
+- A rotor that is mapped with a tower of half its drag or more is taken for a tree, and a thin, square crown for a rotor.
+- A uniform drag from wall to wall of a closed channel is no wall's, though a `[canopy]` of height 2 is the lower one's
+  (Re_tau 59 and 916 on one flow). That stays: such a map is a porous medium or a magnetic field, whose halves are alike.
 - A map stands still when its wall slides. It still counts, or a sliding of 1e-9 would change the figures, but
   `walls/power` leaves it out.
+
+## Smooth rotors, and forests in several maps
+
+The chain's 5% did not keep a smooth rotor off the trees. One of diameter 0.6, with an edge of 0.03 and a tip four cells
+above trees of height 0.1, gave Re_tau 131 in their map and 60 in a map of its own. Its fringe made one layer with the
+trees. A lower threshold loses orchards, and splitting layers at shallower valleys leaves the chain to join them again.
+So rotors are found first, as bodies in three dimensions (`without_rotors`), and the columns judge what is left. Both
+entries now give 60.1. The fringe is what falls away from the core and has twice the drag that lies up- and downstream, so
+that it does not run on through the forest.
+
+Each map was also judged alone: a canopy of height 0.8, cut in two at 0.4, had Re_tau 349 for 706. Adding the maps up was
+unsafe only while a rotor could pass for a tree. A map that is uniform in y stays out of the sum, or a weak damping of the
+whole channel would join a forest to the other wall.
+
+## Why a map and a canopy still differed
+
+Over t = 10 to 30, five seeds gave Re_tau 276, 254, 275, 271 and 274 as a canopy, and 267, 254, 259, 264 and 278 as a map.
+That scatter is chaos, but at t = 1 the map's stress was 0.5% lower for every seed. The top cut a cell, where the canopy
+gives v's volumes their exact shares and a map has only the mean. With the top on a face, the stresses agreed to 3e-4 at
+t = 20, in mixed precision.
+
+A laminar start did differ, as did the default one of a slow Ekman layer: it solved for a canopy, and ignored a map
+(Re_tau 47 and 122 over the first steps). It now has the level maps that a wall holds. Other maps keep the start that
+stored jobs have.
+
+A held drag had also dropped out of `push_reached`, so a branch just after a forest's factor rose was scaled as if the flow had
+slowed at once. The estimate now follows the factor.
 
 ## One place
 
@@ -63,4 +90,5 @@ the ground, which cancels over the plane but means nothing. Summing by parts lea
 ground's slope, with the same total. That depends on the pressure's constant, which no rank knows as it records. So
 `export` takes out the volume mean times the slope, as it does for p.
 
-The drag is not interpolated in z, since its formula already uses the one layer of ghosts.
+The drag along z was first taken on w's faces, half a cell off, since its formula already uses the one layer of ghosts. The
+stress over a cube then lacked its symmetry. Only one value lies further out, the next w, and continuity gives that.

@@ -32,14 +32,19 @@ double push_reached(const Case& settings, double time) {
   using terms::Forces;
   constexpr int kSteps = 400, kHalvings = 30;
   constexpr double kShareOfRest = 0.03;
+  Case held = settings;  // with the drag that stands on the walls by then
   const auto bulk_of = [&](double stress) {
-    return std::copysign(speed_under_stress(settings, std::abs(stress)), stress);
+    return std::copysign(speed_under_stress(held, std::abs(stress)), stress);
   };
   const double first = mean_push(settings)[0], of_turbines = drag_of_turbines(settings);
   double stress = std::copysign(stress_under_push(settings, first), first), now = 0;
   Resistance resistance = resistance_of(settings);
   for (int step = 0; step < kSteps && time > 0; ++step) {
     const double dt = kShareOfRest * (time - now), bulk = bulk_of(stress);
+    // A change in that drag changes the stress at once, and the bulk only in time.
+    for (std::size_t n = 0; n < Forces::of(settings).size(); ++n)
+      held.own.edit<Forces::Settings>().all[n].factor = Forces::of(settings)[n].factor.at(now + dt);
+    for (int n = 0; n < kHalvings && bulk_of(stress) != bulk; ++n) stress *= bulk / bulk_of(stress);
     const auto mapped = [&](Forces::Kind kind) {
       return Forces::mean(settings, kind, now, now + dt);
     };

@@ -1,14 +1,17 @@
-// With Z = u + i w, f twice the rotation about y and V the canopy's velocity, the profile solves
+// With Z = u + i w, f twice the rotation about y, V the canopy's velocity, and a and b the maps'
+// drags, the profile solves
 //
-//   nu Z'' + i f Z - drag |Z - V| (Z - V) + force = 0.
+//   nu Z'' + i f Z - drag |Z - V| (Z - V) - (a + b |Z|) Z + force = 0.
 #include "physics/laminar_profile.hpp"
 
 #include <cmath>
 #include <complex>
 
 #include "case/drives.hpp"
+#include "case/relief.hpp"
 #include "case/scales.hpp"
 #include "case/terms/canopy.hpp"
+#include "case/terms/forces.hpp"
 #include "case/terms/rotation.hpp"
 #include "physics/band.hpp"
 
@@ -20,8 +23,37 @@ using Profile = std::vector<std::complex<double>>;
 // Each halves the error of the drag's coefficients, or better.
 constexpr int kIterations = 100;
 
-// In the computing frame, for a given drag |Z - V| in each plane and a given force along x.
-Profile solve_linear(const Case& settings, const std::vector<double>& damping, double force) {
+// In one plane.
+struct Damping {
+  double of_canopy = 0;  // drag |Z - V|
+  double of_maps = 0;    // a + b |Z|
+};
+
+struct LevelMap {
+  const CellMap* map;
+  bool is_linear;
+  double factor;
+  bool operator==(const LevelMap&) const = default;
+};
+
+// The profile knows no ground.
+std::vector<LevelMap> level_maps(const Case& settings) {
+  using terms::Forces;
+  std::vector<LevelMap> found;
+  for (const terms::Cover& cover : terms::wall_survey_of(settings).covers) {
+    const terms::MappedForce& force = Forces::of(settings).at(cover.force);
+    const CellMap& map = force.maps.at(std::string(
+        kMapsOfForces.at(cover.is_linear ? Forces::kLinearDrag : Forces::kQuadraticDrag)));
+    const LevelMap level{&map, cover.is_linear, force.factor.at(0)};
+    if (map.period().size() == map.period().y.size() && level.factor != 0 &&
+        !relief_of(settings).exists() && std::ranges::count(found, level) == 0)
+      found.push_back(level);
+  }
+  return found;
+}
+
+// In the computing frame, for a given force along x.
+Profile solve_linear(const Case& settings, const std::vector<Damping>& damping, double force) {
   const Grid& grid = settings.grid;
   const double nu = settings.flow.viscosity;
   const Horizontal canopy = terms::Canopy(settings).velocity(0);
@@ -31,9 +63,11 @@ Profile solve_linear(const Case& settings, const std::vector<double>& damping, d
   Profile back(grid.ny());
   for (Index j = 0; j < grid.ny(); ++j) {
     const Links link = links_in_y(grid, kU, j);
-    std::complex<double> own(nu * (link.below + link.above) + damping[j],
+    const auto [of_canopy, of_maps] = damping[j];
+    std::complex<double> own(nu * (link.below + link.above) + of_canopy + of_maps,
                              -2 * settings.flow.rotation[kV]);
-    z[j] = {force + damping[j] * canopy.u, across + damping[j] * canopy.w};
+    z[j] = {force + of_canopy * canopy.u - of_maps * settings.flow.frame_velocity,
+            across + of_canopy * canopy.w};
     for (const Wall& wall : walls) {
       if (wall.inside != j) continue;
       const double to_wall = nu * (wall.beyond < j ? link.below : link.above);
@@ -51,7 +85,7 @@ Profile solve_linear(const Case& settings, const std::vector<double>& damping, d
   return z;
 }
 
-Profile solve_driven(const Case& settings, const std::vector<double>& damping) {
+Profile solve_driven(const Case& settings, const std::vector<Damping>& damping) {
   const FlowSettings& flow = settings.flow;
   if (!flow.bulk_velocity) return solve_linear(settings, damping, *flow.pressure_gradient);
   const auto bulk_at = [&](double force) {
@@ -67,15 +101,25 @@ Profile solve_driven(const Case& settings, const std::vector<double>& damping) {
 
 }  // namespace
 
+bool has_level_drag(const Case& settings) {
+  return terms::Canopy::acts(settings) || !level_maps(settings).empty();
+}
+
 std::vector<InPlane> laminar_profile(const Case& settings) {
+  const std::vector<LevelMap> maps = level_maps(settings);
   const terms::Canopy canopy(settings);
-  std::vector<double> damping(settings.grid.ny());
+  std::vector<Damping> damping(settings.grid.ny());
   Profile z = solve_driven(settings, damping);
-  for (int iteration = 0; iteration < kIterations && settings.canopy.drag != 0; ++iteration) {
+  for (int iteration = 0; iteration < kIterations && has_level_drag(settings); ++iteration) {
     for (Index j = 0; j < settings.grid.ny(); ++j) {
       const double u = z[j].real() - canopy.velocity(0).u;
       const double w = z[j].imag() - canopy.velocity(0).w;
-      damping[j] = (damping[j] + canopy.drag(kU, j) * std::sqrt(u * u + w * w)) / 2;
+      auto& [of_canopy, of_maps] = damping[j];
+      of_canopy = (of_canopy + canopy.drag(kU, j) * std::sqrt(u * u + w * w)) / 2;
+      const double speed = norm(InPlane{z[j].real() + settings.flow.frame_velocity, z[j].imag()});
+      for (const auto& [map, is_linear, factor] : maps)
+        of_maps += factor * map->at(j, 0, 0) * (is_linear ? 1 : speed);
+      of_maps /= 2;
     }
     z = solve_driven(settings, damping);
   }

@@ -7,8 +7,11 @@
 
 namespace millrace::inline physics {
 
+// Whether a canopy, or a map that a wall holds, gives whole planes one drag.
+bool has_level_drag(const Case& settings);
+
 // u and w in each plane, in the walls' frame. It takes in the walls' steady motion, rotation and
-// the canopy. The viscosity must not be 0.
+// those drags. The viscosity must not be 0.
 std::vector<InPlane> laminar_profile(const Case& settings);
 
 }  // namespace millrace::inline physics

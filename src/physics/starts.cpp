@@ -179,7 +179,7 @@ std::vector<InPlane> start_profile(const Case& settings) {
   std::vector<InPlane> profile(grid.ny());
   if (settings.initial.kind == StartKind::rest) return profile;
   const bool developed = starts_with_eddies(settings) || (!laminar && starts_developed(settings));
-  const bool parabolic = flow.rotation[kV] == 0 && settings.canopy.drag == 0;
+  const bool parabolic = flow.rotation[kV] == 0 && !has_level_drag(settings);
   if (flow.viscosity > 0 && !parabolic && (laminar || (flow.geostrophic_wind && !developed)))
     return laminar_profile(settings);
 

@@ -71,6 +71,38 @@ def test_a_mapped_forest_has_the_figures_of_that_canopy(tmp_path):
     assert plans[0] == plans[1] != []
 
 
+@pytest.mark.parametrize("tables", [
+    {"initial": {"kind": "laminar"}},
+    {"flow": {"viscosity": 2e-3, "geostrophic_wind": [1.0, 0.0], "rotation": [0, 0.05, 0]}}])
+def test_a_mapped_forest_has_the_laminar_start_of_that_canopy(tmp_path, tables):
+    canopy = run(tmp_path / "canopy", **OPEN, **tables, canopy={"height": 0.2, "drag": 3.0})
+    forest = run(tmp_path / "forest", **OPEN, **tables,
+                 forces=[mapped(tmp_path / "map.h5", quadratic_drag=layer(0, 4))])
+    for name in "re_tau", "u_mean":
+        assert read(forest, name) == pytest.approx(read(canopy, name), rel=1e-6), name
+
+
+def test_a_laminar_start_is_steady_between_two_mapped_forests(tmp_path):
+    drags = mapped(tmp_path / "map.h5", linear_drag=layer(0, 3) + layer(18, 20, 1.0))
+    out = run(tmp_path / "run", **CLOSED, initial={"kind": "laminar"},
+              flow={**RUN["flow"], "frame_velocity": 0.4}, forces=[{**drags, "factor": 0.5}])
+    stress = column(out, "wall_stress")
+    assert np.ptp(stress) < 1e-6 * stress.mean()
+
+
+@pytest.mark.parametrize("workers", [1, 4])
+def test_the_stress_over_a_cube_has_its_symmetry(tmp_path, workers):
+    out = run(tmp_path / "run", "--workers", workers, walls=OPEN["walls"],
+              grid={"size": [2.0, 1.0, 2.0], "cells": [16, 16, 16], "stretch": 0},
+              surface={"shape": "cubes", "height": 0.5, "spacing": [2.0, 2.0]},
+              initial={"kind": "laminar"}, time={"steps": 12}, output=stress_planes(-1.0))
+    along, across = (read(out, f"wall_stress_{axis}", "planes/y_1.h5")[-1] for axis in "xz")
+    mirror = 3 - np.arange(16)  # the cube has the first four rows
+    assert along.mean() == pytest.approx(column(out, "wall_stress")[-1])
+    assert along == pytest.approx(along[mirror], abs=1e-6)
+    assert across == pytest.approx(-across[mirror], abs=1e-6) and across.max() > 0.1
+
+
 @pytest.mark.parametrize("kind", ["linear_drag", "quadratic_drag"])
 def test_each_wall_takes_its_own_forest_and_neither_takes_a_screen(tmp_path, kind):
     drag = (layer(0, 3) + layer(16, 20, 1.0))[:, None, None] * np.ones((NZ, NX))

@@ -124,6 +124,15 @@ void add_q(const Flow& flow, const Grid& grid, const Place& at, Range cells, dou
   }
 }
 
+// Adds at the centres of row k what `add` gives at the points of u or w.
+void add_at_centres(int component, Index k, Range cells, double* into, const auto& add) {
+  if (component == kU) return add({kU, k, cells}, into);
+  thread_local std::vector<double> faces;
+  faces.assign(cells.size(), 0);
+  for (const Index face : {k, k + 1}) add({kW, face, cells}, faces.data());
+  for (const double both : faces) *into++ += both / 2;
+}
+
 }  // namespace
 
 LatticeReadings::LatticeReadings(const Case& settings, const PlaneSettings& plane)
@@ -194,8 +203,10 @@ std::vector<double> LatticeReadings::response_to_pressure(Index quantity, Range 
   std::vector<double> response;
   for (Index row = z.begin; row < z.end; ++row) {
     std::vector<double> slopes(cells.size());
-    add_slope_of_ground(*ground, settings_.grid, {along_x ? kU : kW, lattice_.z.cell(row), cells},
-                        slopes.data());
+    add_at_centres(along_x ? kU : kW, lattice_.z.cell(row), cells, slopes.data(),
+                   [&](const Columns& columns, double* into) {
+                     add_slope_of_ground(*ground, settings_.grid, columns, into);
+                   });
     for (Index n = 0; n < lattice_.x.count; ++n) {
       const double slope = std::inner_product(x.weights.begin(), x.weights.end(),
                                               &slopes[n * lattice_.x.stride], 0.0);
@@ -245,10 +256,11 @@ void LatticeReadings::read_line(const Flow& flow, double time, Index quantity, I
     const Index inside = is_top ? grid.ny() - 1 : 0;
     const double weight = settings_.flow.viscosity / grid.dy(inside);
     add_heights(variable, is_top ? Cubic{inside, {weight, -weight}} : Cubic{-1, {-weight, weight}});
-    // It is not interpolated in z, which would read beyond the ghosts.
-    if (held_)
-      add_drag_of_columns(flow, settings_, *held_, wall, time,
-                          {variable == Variable::u ? kU : kW, k, cells}, into);
+    if (!held_) return;
+    add_at_centres(variable == Variable::u ? kU : kW, k, cells, into,
+                   [&](const Columns& columns, double* sums) {
+                     add_drag_of_columns(flow, settings_, *held_, wall, time, columns, sums);
+                   });
   };
   switch (derived_[quantity - std::ssize(variables_)]) {
     case Derived::vorticity_x:

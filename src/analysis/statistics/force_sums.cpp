@@ -57,10 +57,10 @@ struct ForceInPlane {
         travelled(terms::distance_travelled(settings, now.time)),
         fields(kComponents + static_cast<int>(settings.scalars.size())) {}
 
-  template <class At>
+  template <template <class> class Accessor = ForceCells, class At>
   HWY_INLINE typename At::Vector on(int field, At at) const {
     if (plane.weight(field) == 0) return At::all(0);
-    const ForceCells<At> cells{{&grid, travelled, at.k, at.i}, at, flow};
+    const Accessor<At> cells{ForceCells<At>{{&grid, travelled, at.k, at.i}, at, flow}};
     const auto force = At::all(plane.weight(field)) * plane.at(cells, field).lanes;
     if (Plane::kIsImplicit || !terms::kWorksInFull<Plane> || solid.ground == nullptr) return force;
     // The mean force on v is balanced by a pressure of its own, everywhere.
@@ -156,6 +156,18 @@ void add_to(Record& sums, Record more) {
   std::ranges::transform(all, values_of_one(more), all.begin(), std::plus());
 }
 
+// For w's formulas, in cells that may be ghosts along z. The next w follows from continuity.
+template <class At>
+struct EdgeCells : ForceCells<At> {
+  typename ForceCells<At>::Value at(int field, Shift shift = {}) const {
+    const auto stored = [&](int c, Shift to = {}) HWY_ATTR { return ForceCells<At>::at(c, to); };
+    if (field != kW || shift.z != 1) return stored(field, shift);
+    const Grid& own = *this->grid;
+    return stored(kW) - (stored(kU, along(kU)) - stored(kU)) * (own.dz() / own.dx()) -
+           (stored(kV, along(kV)) - stored(kV)) * (own.dz() / own.dy(this->cells.j));
+  }
+};
+
 template <class Real, class Plane>
 HWY_NOINLINE HWY_FLATTEN void add_pull_along_line(const ForceInPlane<Plane>& force, Index j,
                                                   const Columns& columns, double* into) {
@@ -167,7 +179,8 @@ HWY_NOINLINE HWY_FLATTEN void add_pull_along_line(const ForceInPlane<Plane>& for
   for (Index i = columns.cells.begin; i < columns.cells.end; i += kLanes) {
     const Cells<Tag, Real> at{j, line + i, like.stride_y, like.stride_z, columns.k, i};
     std::array<double, kLanes> values;
-    hn::StoreU(force.on(columns.component, at), Tag(), values.data());
+    hn::StoreU(columns.component == kW ? force.template on<EdgeCells>(kW, at) : force.on(kU, at),
+               Tag(), values.data());
     for (Index n = 0; n < std::min(kLanes, columns.cells.end - i); ++n)
       into[i - columns.cells.begin + n] -= dy * (values[n] + mean);
   }

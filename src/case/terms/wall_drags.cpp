@@ -4,6 +4,8 @@
 
 #include "case/relief.hpp"
 #include "case/scales.hpp"
+#include "case/terms/canopy.hpp"
+#include "case/terms/drag_shapes.hpp"
 #include "case/terms/forces.hpp"
 
 namespace millrace::inline cases::terms {
@@ -14,16 +16,29 @@ constexpr double kFringe = 0.05;
 // A layer touches what is within a cell of it, or within this part of its thickness.
 constexpr double kNegligibleGap = 0.05;
 
+bool repeats_within(const Box& part, const Box& whole) {
+  return whole.x.size() % part.x.size() == 0 && whole.z.size() % part.z.size() == 0;
+}
+
 // A column that repeats over uneven ground stands for many, and gets `otherwise`.
-double ground_under(const CellMap& map, const Case& settings, Index k, Index i, double otherwise) {
+double ground_under(const Box& period, const Case& settings, Index k, Index i, double otherwise) {
   const Relief& relief = relief_of(settings);
   const Grid& grid = settings.grid;
   if (!relief.exists()) return 0;
-  const Box ground = relief.period(grid);
-  if (map.period().x.size() % ground.x.size() != 0 || map.period().z.size() % ground.z.size() != 0)
-    return otherwise;
+  if (!repeats_within(relief.period(grid), period)) return otherwise;
   return relief.height_at(grid, (static_cast<double>(i) + 0.5) * grid.dx(),
                           (static_cast<double>(k) + 0.5) * grid.dz());
+}
+
+// The y of that ground, or of the lower wall.
+double floor_under(const Box& period, const Case& settings, Index k, Index i) {
+  return settings.grid.y_faces.front() +
+         ground_under(period, settings, k, i, relief_of(settings).crest);
+}
+
+// Whether plane j is within a cell of that y, or under it.
+bool reaches_down_to(double y, const Grid& grid, Index j) {
+  return grid.y_faces[std::max<Index>(j - 1, 0)] <= y;
 }
 
 // The planes in which a map may have any drag.
@@ -31,12 +46,74 @@ Range planes_of(const CellMap& map, const Grid& grid) {
   return map.period().y.size() == 1 ? Range{0, grid.ny()} : map.window().y;
 }
 
+const CellMap* map_of(const MappedForce& force, Forces::Kind kind) {
+  const auto found = force.maps.find(std::string(kMapsOfForces.at(kind)));
+  return found != force.maps.end() ? &found->second : nullptr;
+}
+
+// A map's values, without its rotors.
+std::vector<float> rest_of(const CellMap& map, const Case& settings) {
+  const Grid& grid = settings.grid;
+  return without_rotors(map, grid, [&](MapCells::Cell at) {
+    return reaches_down_to(floor_under(map.period(), settings, at.k, at.i), grid, at.j) ||
+           (!settings.walls.open && at.j + 2 >= grid.ny());
+  });
+}
+
+// One map's drag, with the other drags in its places, and without any rotors. A map that is the
+// same at all heights is no part of any other's shape.
+class Scene {
+ public:
+  Scene(const CellMap& own, const Case& settings)
+      : settings_(settings), period_(own.period()), planes_(planes_of(own, settings.grid)) {
+    const bool is_alone = period_.y.size() == 1;
+    if (is_alone) add(own, 1);
+    for (const MappedForce& force : Forces::of(settings))
+      for (const Forces::Kind kind : {Forces::kLinearDrag, Forces::kQuadraticDrag})
+        if (const CellMap* const map = map_of(force, kind); !is_alone && map != nullptr &&
+                                                            map->period().y.size() > 1 &&
+                                                            repeats_within(map->period(), period_))
+          add(*map, force.factor.greatest());
+    has_canopy_ = !is_alone && Canopy::acts(settings);
+    if (has_canopy_) planes_ = {0, settings.grid.ny()};
+  }
+
+  const Box& period() const { return period_; }
+  Range planes() const { return planes_; }
+  double at(Index j, Index k, Index i) const {
+    double sum = has_canopy_ ? Canopy(settings_).drag(kU, j) : 0;
+    for (const Part& part : parts_)
+      if (const Index place = part.cells.place_of({j, k, i}); place >= 0)
+        sum += part.factor * part.drags[place];
+    return sum;
+  }
+
+ private:
+  struct Part {
+    MapCells cells;
+    std::vector<float> drags;
+    double factor;
+  };
+
+  void add(const CellMap& map, double factor) {
+    parts_.push_back({MapCells(map), rest_of(map, settings_), factor});
+    const Range more = planes_of(map, settings_.grid);
+    planes_ = {std::min(planes_.begin, more.begin), std::max(planes_.end, more.end)};
+  }
+
+  const Case& settings_;
+  Box period_;
+  Range planes_;
+  bool has_canopy_ = false;
+  std::vector<Part> parts_;
+};
+
 // The drag above one place.
 class Column {
  public:
-  Column(const CellMap& map, const Case& settings, Index k, Index i)
-      : map_(map), settings_(settings), k_(k), i_(i), planes_(planes_of(map, settings.grid)) {
-    for (Index j = planes_.begin; j < planes_.end; ++j) drags_.push_back(map.at(j, k, i));
+  Column(const Scene& scene, const Case& settings, Index k, Index i)
+      : scene_(scene), settings_(settings), k_(k), i_(i), planes_(scene.planes()) {
+    for (Index j = planes_.begin; j < planes_.end; ++j) drags_.push_back(scene.at(j, k, i));
   }
 
   // They part wherever the drag has fallen to the fringe of both what is below and what is above.
@@ -68,11 +145,10 @@ class Column {
     while (at(layer.end - 1) < kFringe * at(peak)) --layer.end;
     if (const Index mid = layer.begin + layer.size() / 2; at(mid) >= at(peak) / 2) peak = mid;
 
-    const double floor =
-        grid.y_faces.front() + ground_under(map_, settings_, k_, i_, relief_of(settings_).crest);
+    const double floor = floor_under(scene_.period(), settings_, k_, i_);
     const double bottom = grid.y_faces[layer.begin], top = grid.y_faces[layer.end];
     const double roof = grid.y_faces.back(), gap = kNegligibleGap * (top - bottom);
-    const bool stands = grid.y_faces[std::max<Index>(layer.begin - 1, 0)] <= floor + gap;
+    const bool stands = reaches_down_to(floor + gap, grid, layer.begin);
     const bool hangs = grid.y_faces[std::min(layer.end + 1, grid.ny())] >= roof - gap;
     const bool is_open = settings_.walls.open;
     if (stands && !hangs) return kLowerWall;
@@ -90,12 +166,12 @@ class Column {
   // In plane j of another column, or as far above its ground as that plane is here.
   double beside(Index j, Index k, Index i) const {
     const Grid& grid = settings_.grid;
-    const double rise =
-        ground_under(map_, settings_, k, i, 0) - ground_under(map_, settings_, k_, i_, 0);
-    if (rise == 0) return map_.at(j, k, i);
+    const double rise = ground_under(scene_.period(), settings_, k, i, 0) -
+                        ground_under(scene_.period(), settings_, k_, i_, 0);
+    if (rise == 0) return scene_.at(j, k, i);
     const double y = std::clamp(grid.y(j) + rise, grid.y(0), grid.y(grid.ny() - 1));
     const Index there = std::ranges::upper_bound(grid.y_faces, y) - grid.y_faces.begin() - 1;
-    return std::max(map_.at(j, k, i), map_.at(there, k, i));
+    return std::max(scene_.at(j, k, i), scene_.at(there, k, i));
   }
 
   // Along both x and z, from plane j.
@@ -109,44 +185,38 @@ class Column {
           ++cells;
       return cells >= wanted;
     };
-    return spans(0, 1, settings_.grid.dx(), map_.period().x.size()) &&
-           spans(1, 0, settings_.grid.dz(), map_.period().z.size());
+    return spans(0, 1, settings_.grid.dx(), scene_.period().x.size()) &&
+           spans(1, 0, settings_.grid.dz(), scene_.period().z.size());
   }
 
-  const CellMap& map_;
+  const Scene& scene_;
   const Case& settings_;
   Index k_, i_;
   Range planes_;
   std::vector<double> drags_;
 };
 
-Index place_in(const Box& window, Index j, Index k, Index i) {
-  const Index plane = window.y.size() == 1 ? 0 : j - window.y.begin;
-  return (plane * window.z.size() + k - window.z.begin) * window.x.size() + i - window.x.begin;
-}
-
 // A loose cell goes to a wall if a chain of cells joins them, none of which is a mere fringe to it.
 // So a trunk holds its crown, and the faint tails of two smooth shapes join nothing.
-void join_loose_cells(const CellMap& map, std::vector<std::optional<Holder>>& holders) {
-  const Box& window = map.window();
-  const std::span<const float> drags = map.values();
-  std::priority_queue<std::pair<float, Index>> reached;  // the chain's weakest drag, and its end
-  for (Index n = 0; n < std::ssize(drags); ++n)
-    if (holders[n].value_or(kNoWall) != kNoWall) reached.emplace(drags[n], n);
+void join_loose_cells(const Scene& scene, const MapCells& cells,
+                      std::vector<std::optional<Holder>>& holders) {
+  const auto drag_in = [&](Index place) {
+    const auto [j, k, i] = cells.at(place);
+    return scene.at(j, k, i);
+  };
+  std::priority_queue<std::pair<double, Index>> reached;  // the chain's weakest drag, and its end
+  for (Index n = 0; n < std::ssize(holders); ++n)
+    if (holders[n].value_or(kNoWall) != kNoWall && drag_in(n) > 0) reached.emplace(drag_in(n), n);
   while (!reached.empty()) {
-    const auto [weakest, from] = reached.top();
+    const double weakest = reached.top().first;
+    const Index from = reached.top().second;
     reached.pop();
-    for (const Shift step : {along(kU), along(kV), along(kW), -along(kU), -along(kV), -along(kW)}) {
-      const Index line = from / window.x.size();
-      const Index j = window.y.begin + line / window.z.size() + step.y;
-      const Index k = wrap(window.z.begin + line % window.z.size() + step.z, map.period().z.size());
-      const Index i = wrap(window.x.begin + from % window.x.size() + step.x, map.period().x.size());
-      if (!window.y.contains(j) || !window.z.contains(k) || !window.x.contains(i)) continue;
-      const Index to = place_in(window, j, k, i);
-      if (holders[to] || drags[to] == 0 || weakest < kFringe * drags[to]) continue;
+    cells.for_each_neighbour(from, [&](Index to) {
+      const double drag = holders[to] ? 0 : drag_in(to);
+      if (drag == 0 || weakest < kFringe * drag) return;
       holders[to] = holders[from];
-      reached.emplace(std::min(weakest, drags[to]), to);
-    }
+      reached.emplace(std::min(weakest, drag), to);
+    });
   }
 }
 
@@ -161,11 +231,11 @@ std::array<Cover, 2> covers_of(const CellMap& map, const Case& settings) {
   double all = 0;
   for (Index k = window.z.begin; k < window.z.end; ++k)
     for (Index i = window.x.begin; i < window.x.end; ++i) {
-      const double floor =
-          grid.y_faces.front() + ground_under(map, settings, k, i, relief_of(settings).mean_height);
+      const double floor = grid.y_faces.front() + ground_under(map.period(), settings, k, i,
+                                                               relief_of(settings).mean_height);
       for (Index j = planes.begin; j < planes.end; ++j) {
         const double drag = map.at(j, k, i), bottom = std::max(grid.y_faces[j], floor);
-        const Holder holder = holders[place_in(window, j, k, i)];
+        const Holder holder = holders[MapCells(map).place_of({j, k, i})];
         all += drag;
         if (holder == kNoWall) continue;
         const double depth = std::max(grid.y_faces[j + 1] - bottom, 0.0), y = bottom + depth / 2;
@@ -198,30 +268,30 @@ std::array<double, 2> plane_means_of(const CellMap& map) {
   return {std::ranges::min(means), std::ranges::max(means)};
 }
 
-const CellMap* map_of(const MappedForce& force, Forces::Kind kind) {
-  const auto found = force.maps.find(std::string(kMapsOfForces.at(kind)));
-  return found != force.maps.end() ? &found->second : nullptr;
-}
-
 }  // namespace
 
 MILLRACE_JSON(Cover, force, is_linear, side, share, amount, height)
 
 std::vector<Holder> holders_of(const CellMap& drag, const Case& settings) {
-  const Box& window = drag.window();
+  const Scene scene(drag, settings);
+  Box window = drag.window();
+  if (drag.period().y.size() > 1) window.y = scene.planes();
+  const MapCells own(drag), cells(drag.period(), window);
   std::vector<std::optional<Holder>> holders(window.size());
   for (Index k = window.z.begin; k < window.z.end; ++k)
     for (Index i = window.x.begin; i < window.x.end; ++i) {
-      const Column column(drag, settings, k, i);
+      const Column column(scene, settings, k, i);
       for (const Range layer : column.layers()) {
         const std::optional<Holder> holder = column.holder_of(layer);
-        for (Index j = layer.begin; j < layer.end; ++j) holders[place_in(window, j, k, i)] = holder;
+        for (Index j = layer.begin; j < layer.end; ++j) holders[cells.place_of({j, k, i})] = holder;
       }
     }
-  join_loose_cells(drag, holders);
-  std::vector<Holder> settled(holders.size());
-  std::ranges::transform(holders, settled.begin(),
-                         [](std::optional<Holder> own) { return own.value_or(kNoWall); });
+  join_loose_cells(scene, cells, holders);
+  std::vector<Holder> settled;
+  for (const float rest : rest_of(drag, settings)) {
+    const std::optional<Holder> holder = holders[cells.place_of(own.at(std::ssize(settled)))];
+    settled.push_back(rest > 0 ? holder.value_or(kNoWall) : kNoWall);
+  }
   return settled;
 }
 

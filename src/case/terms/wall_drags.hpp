@@ -1,5 +1,5 @@
 // Which wall takes the reaction of a map's drag, and so counts it in its stress.
-// docs/research/statistics.md states the rule, and journal/wall-drags.md has its reasons.
+// docs/research/wall-stress.md states the rule, and journal/wall-drags.md has its reasons.
 #pragma once
 
 #include <vector>

@@ -7,6 +7,7 @@
 
 #include "base/json.hpp"
 #include "case/case_file.hpp"
+#include "case/reached_flow.hpp"
 #include "case/scales.hpp"
 #include "case/terms/forces.hpp"
 
@@ -102,6 +103,76 @@ TEST(WallDrags, NoWallHoldsWhatStandsInTheStream) {
   }
   const auto porous = [](double, double, double) { return 1; };
   EXPECT_THAT(shares_in(channel(kClosed), porous), are(0, 0));
+}
+
+// Of one map's drag, as the statistics sum it.
+double held_in(const Case& settings, Index force = 0) {
+  double held = 0;
+  for (const terms::Cover& cover : terms::wall_survey_of(settings).covers)
+    if (cover.force == force) held += cover.amount;
+  return held;
+}
+
+TEST(WallDrags, ASmoothRotorIsNoTreeThoughItsFringeReachesThem) {
+  const Case in = channel(kOpen);
+  for (const double trees : {0.0, 0.5, 3.0, 30.0})
+    for (const double yaw : {0.0, 0.5})
+      for (const double edge : {0.01, 0.03, 0.05}) {
+        const double top = trees > 0 ? 0.1 : 0;
+        const auto wood = [&](double y, double, double) { return trees * (y < top); };
+        const auto rotor = [&](double y, double x, double z) {
+          return 8 * std::exp(-std::pow((x - 2 - yaw * (z - 2)) / 0.1, 2)) /
+                 (1 + std::exp((std::hypot(y - top - 0.43, z - 2) - 0.35) / edge));
+        };
+        const auto both = [&](double y, double x, double z) {
+          return wood(y, x, z) + rotor(y, x, z);
+        };
+        const double of_rotor = with_drag(in, rotor)
+                                    .own.of<terms::Forces::Settings>()
+                                    .all[0]
+                                    .maps.begin()
+                                    ->second.mean();
+        EXPECT_NEAR(held_in(with_drag(in, both)), trees * top, 0.03 * of_rotor)
+            << trees << " " << yaw << " " << edge;
+        EXPECT_LT(held_in(with_drag(with_drag(in, rotor), wood)), 0.03 * of_rotor);
+      }
+}
+
+TEST(WallDrags, AForestMayBeSplitOverSeveralMaps) {
+  const auto orchard = [](double y, double x, double z) {
+    const double out = std::hypot(std::remainder(x - 0.05, 1), std::remainder(z - 0.05, 1));
+    return std::hypot(out, y - 0.4) < 0.22 ? 3 : (out < 0.01 && y < 0.4) * 0.5;
+  };
+  const auto tall = [](double y, double, double) { return 3.0 * (y < 0.8); };
+  const auto hedge = [](double y, double x, double) { return 3.0 * (y < 0.4 && x < 0.2); };
+  const auto expect_whole = [](const auto& drag, double cut) {
+    for (const Case& in : {channel(kOpen), channel(kClosed)}) {
+      const Case split = with_drag(
+          with_drag(in, [&](double y, double x, double z) { return drag(y, x, z) * (y < cut); }),
+          [&](double y, double x, double z) { return drag(y, x, z) * (y > cut); });
+      EXPECT_NEAR(held_in(split, 0) + held_in(split, 1), held_in(with_drag(in, drag)), 1e-9) << cut;
+    }
+  };
+  expect_whole(orchard, 0.15);
+  expect_whole(tall, 0.4);
+  expect_whole(hedge, 0.2);
+  const auto upper = [](double y, double, double) { return y > 0.4 && y < 0.8; };
+  EXPECT_NEAR(held_in(with_drag(channel(kOpen, "canopy = {height = 0.4, drag = 1}"), upper)), 0.4,
+              1e-9);
+}
+
+TEST(WallDrags, AFlowSlowsOnlyInTimeUnderAForestThatGrows) {
+  Case bare = channel(kOpen);
+  bare.flow.bulk_velocity.reset();
+  bare.flow.pressure_gradient = 0.004;
+  expect_velocities(bare);
+  const Case wooded = with_drag(bare, forest);
+  Case growing = wooded;
+  growing.own.edit<terms::Forces::Settings>().all[0].factor =
+      Polyline::through({{50, 0}, {50.1, 1}});
+  const auto speed = [](const Case& of) { return of.flow.expected_bulk_velocity; };
+  EXPECT_NEAR(speed(flow_reached_at(growing, 50.2)) / speed(bare), 0.99, 0.01);
+  EXPECT_NEAR(speed(flow_reached_at(growing, 2000)) / speed(wooded), 1, 0.01);
 }
 
 TEST(WallDrags, TheGroundHoldsTheTreesOnItsHill) {
