@@ -7,6 +7,7 @@
 #include "cli/commands.hpp"
 #include "cli/text.hpp"
 #include "cluster/coordinator/credentials.hpp"
+#include "cluster/coordinator/store/declaration.hpp"
 #include "cluster/local/local_cluster.hpp"
 #include "cluster/local/ports.hpp"
 
@@ -17,10 +18,13 @@ constexpr Index kUsualCoordinators = 3;
 constexpr Index kMostCoordinators = 7;
 constexpr Index kUsualPort = 7400;
 constexpr double kElectionSeconds = 5;
+constexpr double kRestoringSeconds = 60;
 constexpr double kLongestSavingSeconds = 80;  // as for a worker that is told to end
 
 struct ClusterOptions {
   Path folder;
+  Path cluster;
+  Path data;
   std::optional<Index> workers;
   std::optional<Index> coordinators;
   std::optional<Index> racks;
@@ -31,6 +35,7 @@ struct ClusterOptions {
   std::string host;
   std::string rack;
   bool renews_token = false;
+  bool discards_newer = false;
   bool keeps_saves = false;
   bool deletes_saves = false;
 };
@@ -176,9 +181,32 @@ void replace(const ClusterOptions& options) {
         "theirs.\n");
 }
 
+void restore(const ClusterOptions& options) {
+  const ClusterFolder folder = cluster_folder(options.cluster);
+  if (std::ranges::count(folder.settings().coordinators, options.name,
+                         &CoordinatorSettings::name) == 0)
+    fail<BadInput>("{} has no coordinator named {}", folder.path.string(), options.name);
+  if (!options.data.empty()) {
+    if (options.discards_newer) throw BadInput("give --discard-newer without --data");
+    coordinator::declare_restore(options.data, options.name);
+    return fmt::print(
+        "{} is marked as restored. Do the same for each other restored folder, and then start the "
+        "coordinators and all the workers\n",
+        options.data.string());
+  }
+  Client(folder)
+      .another(kRestoringSeconds)
+      .post("/v1/restore", {{"from", options.name}, {"discard_newer", options.discards_newer}});
+  fmt::print(
+      "The cluster goes on from the records of {}. Start all the workers, which check that they "
+      "have seen none newer\n",
+      options.name);
+}
+
 void accept_loss(Client& client, const ClusterOptions& options) {
   if (options.keeps_saves && options.deletes_saves)
     throw BadInput("give either --keep-saves or --delete-saves");
+  client.set_patience(kRestoringSeconds);  // the coordinators may have to restore first
   Json order = Json::object();
   if (options.keeps_saves || options.deletes_saves) order["delete_saves"] = options.deletes_saves;
   const char* const path = options.keeps_saves ? "/v1/accept-loss/keep-saves" : "/v1/accept-loss";
@@ -225,6 +253,15 @@ std::vector<Command> cluster_commands() {
         {"--host", &options->host, "HOST[:PORT] of the new machine", kRequired},
         {"--rack", &options->rack, "Its rack; by default the old one's"}},
        [options] { replace(*options); }},
+      {"cluster restore",
+       "Go on from one coordinator's records, after a restore or the loss of most disks",
+       {{"--from", &options->name, "The coordinator whose records the others take", kRequired},
+        {"--data", &options->data,
+         "A stopped coordinator's data folder, to mark as restored before it starts"},
+        {"--discard-newer", &options->discards_newer,
+         "Go on even if another coordinator has later changes"},
+        cluster_option(options->cluster)},
+       [options] { restore(*options); }},
       keep_command(),
       rekey_command(),
       client_command(

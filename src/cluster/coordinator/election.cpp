@@ -38,8 +38,8 @@ bool has_enough_members(const Site& site, EtcdClient& etcd) {
 
 // A member that has skipped a transaction skips all later ones, though its head may look sound.
 bool Election::lags_behind(const Head& head) const {
-  const auto is_beside_it = [circle = peers_.own().circle](const Greeting& other) {
-    return other.ready && other.circle == circle;
+  const auto is_beside_it = [epoch = peers_.own().disk.epoch](const Greeting& other) {
+    return other.ready && other.disk.epoch == epoch;
   };
   const Index ready = peers_.count(is_beside_it);
   return ready > 0 && ready == peers_.count([&](const Greeting& other) {
@@ -56,14 +56,8 @@ bool Election::should_claim(const std::optional<Head>& head, double now) {
       throw HeadDamaged();
     return false;
   }
-  // Its claim stops every coordinator that reads only earlier formats.
-  const Index older = peers_.count([&](const Greeting& other) {
-    return head->format < kStoreFormat && other.store_format < kStoreFormat;
-  });
-  if (std::ssize(peers_.answering()) - older + 1 < site_.majority() && head->format < kStoreFormat)
-    return false;
   // Until the others have read their heads, it cannot tell whether its own lags.
-  if (older > 0 || peers_.count(&Greeting::has_quorum) + 1 < site_.majority())
+  if (peers_.count(&Greeting::has_quorum) + 1 < site_.majority())
     return still >= 2 * kStuckSeconds * slowness_ && has_enough_members(site_, etcd_);
   const bool is_second_best = peers_.faster_peer() || peers_.own().is_damaged();
   const double abandoned = (is_second_best ? 3 : 1) * kAbandonedSeconds * slowness_;
@@ -106,28 +100,22 @@ bool Election::should_relieve(const Greeting& leader, double now) {
 }
 
 // Only workers can vouch for them. A coordinator that has run ever since passes that on, for it
-// would know an old disk in its circle by its age. So does the head, in case that coordinator
+// would know an old disk of its epoch by its age. So does the head, in case that coordinator
 // stopped before it was next greeted.
 leader::Records Election::standing_of_records() const {
   const Greeting own = peers_.own();
   const auto leading = leadership();
   const bool has_been_told = (head_ && std::ranges::count(head_->granted_pleas, own.plea) > 0) ||
                              peers_.count([&](const Greeting& other) {
-                               return !other.unvouched && other.circle == own.circle;
+                               return !other.unvouched && other.disk.epoch == own.disk.epoch;
                              }) > 0;
   if (!own.unvouched || (leading ? leading->is_vouched_for() : has_been_told))
     return leader::Records::current;
-  const auto is_own_history = [](const Greeting& each) {
-    return each.disk.age > 0 && !each.is_copy && !each.disk.joining && !each.disk.doubted &&
-           !each.sole_survivor;
-  };
-  const Index agreeing = peers_.count(is_own_history) + Index{is_own_history(own)};
-  if (agreeing < site_.majority() && (own.is_copy || peers_.count(&Greeting::is_copy) > 0))
-    return leader::Records::copied;
-  return agreeing > 1 && agreeing >= site_.majority() &&
-                 peers_.count(&Greeting::sole_survivor) == 0 && !own.sole_survivor
-             ? leader::Records::agreed
-             : leader::Records::maybe_old;
+  if (site_.alone()) return own.is_copy ? leader::Records::copied : leader::Records::maybe_old;
+  const bool is_untried = head_.value_or(Head{}).changed.epoch != own.disk.epoch;
+  if (!is_untried || own.disk.origin == EpochOrigin::majority) return leader::Records::agreed;
+  return own.disk.origin == EpochOrigin::backup ? leader::Records::copied
+                                                : leader::Records::maybe_old;
 }
 
 void Election::step_down() {
@@ -171,7 +159,8 @@ void Election::claim(const std::optional<Head>& head, leader::Records records,
 }
 
 void Election::poll(const Leadership::SendBulletin& send_bulletin) {
-  if (leadership_ && leadership_->is_over()) step_down();
+  if (leadership_ && (leadership_->is_over() || leadership_->epoch() != peers_.own().disk.pledge))
+    step_down();
   slowness_ = peers_.slowness();
   if (leadership_) leadership_->set_slowness(slowness_);
   std::erase_if(past_, [](const auto& past) { return past.use_count() == 1; });
@@ -192,6 +181,7 @@ void Election::poll(const Leadership::SendBulletin& send_bulletin) {
     if (records == leader::Records::current) peers_.set(&Greeting::unvouched, false);
     const bool claims = !leadership_ && should_claim(head, now);
     peers_.set(&Greeting::sequence, head.value_or(Head{}).sequence);
+    peers_.set(&Greeting::changed, head.value_or(Head{}).changed);
     peers_.set(&Greeting::ready, true);
     peers_.set(&Greeting::has_damaged_head, false);
 

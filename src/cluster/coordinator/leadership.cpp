@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/coordinator/store/forks.hpp"
-
 namespace millrace::coordinator {
 namespace {
 
@@ -13,7 +11,6 @@ constexpr double kPulseSeconds = 0.3;
 constexpr double kDoubtSeconds = 1.5;
 // Workers that are up call sooner than this.
 constexpr double kCallingSeconds = 1.5;
-constexpr double kNotingSeconds = 3;
 // Long enough for etcd to elect a leader of its own, on slow disks.
 constexpr Seconds kCommitPatience(7);
 // Nobody else could do better.
@@ -25,6 +22,7 @@ Leadership::Leadership(const Site& site, EtcdClient& etcd, FileStore& files, con
                        const Head& claimed, leader::Records records, SendBulletin send_bulletin)
     : site_(site),
       peers_(peers),
+      epoch_(peers.own().disk.epoch),
       records_(records),
       send_bulletin_(std::move(send_bulletin)),
       term_(etcd, claimed, site.alone() ? kLoneCommitPatience : kCommitPatience, !site.alone(),
@@ -145,6 +143,9 @@ Seconds Leadership::commit() {
   const std::lock_guard store_lock(store_mutex_);
   term_.grant(std::move(pleas));
   const double began = monotonic_seconds();
+  // Workers go by a term that they have been told of, even if it has changed nothing else.
+  if (batch || (pulsed_ == 0 && records_ == leader::Records::current))
+    term_.count_as_change(epoch_);
   if (batch) {
     store_.commit(*batch);
     await_most_disks();
@@ -206,34 +207,7 @@ std::optional<std::string> Leadership::await_workers() const {
       if (auto reason = view(std::mem_fn(&Leader::missing_witnesses))) return reason;
     std::this_thread::sleep_for(Seconds(0.01));
   }
-  return !has_awaited_restores_ && is_vouched_for() ? await_noted_restores() : std::nullopt;
-}
-
-// Until most disks say that workers have vouched for a restore, a coordinator that missed it would
-// prevail, and undo what had been shown. A sick disk beside those holds up only the first requests.
-std::optional<std::string> Leadership::await_noted_restores() const {
-  const double deadline = monotonic_seconds() + kNotingSeconds * term_.slowness();
-  for (;; std::this_thread::sleep_for(Seconds(0.01))) {
-    const Greetings all = peers_.answering_and_own();
-    Disks circle, ready;  // a greeting may be from just before its quorum began
-    for (const auto& [name, each] : all) {
-      if (each.circle != all.at(site_.own.name).circle) continue;
-      circle[name] = each.disk;
-      if (each.ready) ready[name] = each.disk;
-    }
-    const Index noted = std::ranges::count_if(
-        circle, [&](const auto& disk) { return has_noted_restores(disk, ready); });
-    const bool is_open = std::ranges::any_of(circle, [&](const auto& disk) {
-      return awaits_vouching(disk.second, disk.first) ||
-             (noted < site_.majority() && !disk.second.restores.empty());
-    });
-    if (is_open && monotonic_seconds() < deadline) continue;
-    if (noted < std::min(site_.majority(), std::ssize(circle)))
-      return "a coordinator's folder has been restored or copied, and most coordinators have yet "
-             "to note that on their disks; if one of those is full, make room on it";
-    has_awaited_restores_ = true;
-    return std::nullopt;
-  }
+  return std::nullopt;
 }
 
 bool Leadership::is_vouched_for() const {

@@ -23,6 +23,7 @@ class Leadership {
   ~Leadership();
 
   Index term() const { return term_.number(); }
+  Index epoch() const { return epoch_; }
   bool is_over() const { return term_.is_over(); }
   // The methods below need this to have been true.
   bool is_serving() const { return loaded_ && !is_over(); }
@@ -78,11 +79,11 @@ class Leadership {
   Seconds decide();
   Seconds commit();
   void await_most_disks();
-  std::optional<std::string> await_noted_restores() const;
   void load();
 
   const Site& site_;
   const Peers& peers_;
+  Index epoch_;
   leader::Records records_;
   SendBulletin send_bulletin_;
   Term term_;
@@ -90,7 +91,6 @@ class Leadership {
   std::mutex store_mutex_;             // for changes
   std::atomic<bool> started_ = false;  // both threads exist
   std::atomic<bool> loaded_ = false;
-  mutable std::atomic<bool> has_awaited_restores_ = false;
   std::atomic<Index> commits_ = 0;
   std::atomic<double> commit_seconds_ = 0;
   std::atomic<double> backlog_ = 0;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cluster/coordinator/credentials.hpp"
-#include "cluster/coordinator/store/forks.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -20,11 +19,11 @@ bool is_undone(const Greeting& later, std::span<const Greeting* const> all) {
   return std::ranges::any_of(all, [&](const Greeting* earlier) {
     const auto shows_it_in_use = [&](const Greeting* each) {
       return (each->key_name == later.key_name && each->linked_workers > 0) ||
-             (each->disk.key_in_use == later.key_name &&
-              !has_left_behind(earlier->disk, {each->name, each->disk}));
+             (each->disk.key_in_use == later.key_name && each->disk.epoch >= earlier->disk.epoch);
     };
     return later.dropped_keys.contains(earlier->key_name) && earlier->linked_workers > 0 &&
-           !earlier->disk.restores.empty() && std::ranges::none_of(all, shows_it_in_use);
+           earlier->disk.origin == EpochOrigin::backup &&
+           std::ranges::none_of(all, shows_it_in_use);
   });
 }
 

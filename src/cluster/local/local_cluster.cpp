@@ -28,6 +28,7 @@ namespace fs = std::filesystem;
 
 constexpr Index kShapeFormat = 1;
 constexpr Index kPlaceFormat = 1;
+constexpr double kUsualStartSeconds = 1;
 constexpr double kLongestStartSeconds = 180;
 // A node that has just been killed may keep its folder and ports from its successor this long.
 constexpr double kDyingSeconds = 3;
@@ -104,6 +105,12 @@ void settle_ports(const ClusterFolder& folder, const LocalShape& shape, PortClai
   if (!is_noted) write_versioned_json(place_file, kPlaceFormat, place);
 }
 
+// Whoever starts a copy of the whole folder means to go on from it. Throws Behind if the
+// coordinators wait for a restore for another reason.
+void restore_if_copied(Client& client) {
+  client.post("/v1/restore", {{"if_all_are_copies", true}});
+}
+
 }  // namespace
 
 LocalCluster::LocalCluster(const Path& folder, std::function<void()> check)
@@ -176,11 +183,12 @@ void LocalCluster::await_coordinators(std::vector<Starting> started) const {
     if (std::ranges::count(started, coordinators[index].name, &Starting::name) > 0)
       awaited.push_back(index);
   Client client = Client(folder_).another(0);
+  const double restoring_at = monotonic_seconds() + kUsualStartSeconds;
   await(started, [&]() -> std::string {
     std::erase_if(awaited, [&](std::size_t index) { return client.is_ready(index); });
-    if (!awaited.empty()) return coordinators[awaited.front()].name + " is not ready";
-    client.get("/v1/usage");
-    return "";
+    if (awaited.empty()) return client.get("/v1/usage"), "";
+    if (coordinators.size() > 1 && monotonic_seconds() > restoring_at) restore_if_copied(client);
+    return coordinators[awaited.front()].name + " is not ready";
   });
 }
 

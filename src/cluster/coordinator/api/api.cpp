@@ -104,7 +104,7 @@ HttpResponse behind(const std::string& why) {
 
 }  // namespace
 
-Api::Api(const Site& site, const Election& election, const Peers& peers, Rekeyer& rekeyer,
+Api::Api(const Site& site, const Election& election, Peers& peers, Rekeyer& rekeyer,
          FileStore& files)
     : site_(site),
       election_(election),
@@ -113,7 +113,8 @@ Api::Api(const Site& site, const Election& election, const Peers& peers, Rekeyer
       files_(files),
       administrator_digest_(site.cluster.administrator_digest()),
       peer_digest_(digest_of(peer_token(site.cluster))),
-      folder_(local_identity(site.cluster)) {
+      folder_(local_identity(site.cluster)),
+      restores_(site, peers) {
   for (const auto& other : site.others()) others_.try_emplace(other.name, other.api, site.cluster);
 }
 
@@ -179,8 +180,14 @@ HttpResponse Api::answer(const IncomingRequest& request) const {
   if (request.method == "OPTIONS")
     return {200, "{}"};  // a browser asks this before it sends a token
 
+  if (request.path == kRestorePath && request.method == "POST") return restore(request);
+
   const auto leadership = election_.leadership();
   if (!leadership && request.path == "/metrics") return metrics_of_follower(request);
+  if (!peers_.own().awaits_restore_from.empty()) {
+    if (!request.path.starts_with(kAcceptLossPath)) return behind(election_.excuse());
+    if (is_administrator(request)) restores_.follow_advice();
+  }
   if (const auto leader = leadership ? std::nullopt : election_.other_leader();
       leader && request.method == "GET" && request.query.contains("relay"))
     return relay(request, *leader);
@@ -208,6 +215,18 @@ HttpResponse Api::answer(const IncomingRequest& request) const {
   } catch (const Unavailable& error) {
     return unavailable(error.what(), true);
   }
+}
+
+bool Api::is_administrator(const IncomingRequest& request) const {
+  return digest_of(request.token) == administrator_digest_;
+}
+
+HttpResponse Api::restore(const IncomingRequest& request) const {
+  if (!is_administrator(request)) throw HttpError(403, "only the administrator may restore");
+  const Restores::Outcome outcome = restores_.ask(request);
+  if (outcome == Restores::Outcome::done) return json_response(Json::object());
+  if (outcome == Restores::Outcome::declined) return behind(election_.excuse());
+  return unavailable(election_.excuse(), true);
 }
 
 // One that waited for its share would hold the memory all the same, so it is refused at once.

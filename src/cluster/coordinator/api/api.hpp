@@ -3,6 +3,7 @@
 
 #include "cluster/coordinator/api/budget.hpp"
 #include "cluster/coordinator/api/plot_cache.hpp"
+#include "cluster/coordinator/api/restores.hpp"
 #include "cluster/coordinator/api/shared_answers.hpp"
 #include "cluster/coordinator/election.hpp"
 #include "cluster/coordinator/http/connections.hpp"
@@ -13,8 +14,7 @@ namespace millrace::coordinator {
 // Thread-safe.
 class Api {
  public:
-  Api(const Site& site, const Election& election, const Peers& peers, Rekeyer& rekeyer,
-      FileStore& files);
+  Api(const Site& site, const Election& election, Peers& peers, Rekeyer& rekeyer, FileStore& files);
 
   // As HttpHandlers.
   Caller identify(const IncomingRequest& request) const;
@@ -24,6 +24,8 @@ class Api {
  private:
   void require_peer(const IncomingRequest& request) const;
   std::string user_of(const IncomingRequest& request, Leadership& leadership) const;
+  bool is_administrator(const IncomingRequest& request) const;
+  HttpResponse restore(const IncomingRequest& request) const;
   HttpResponse health() const;
   HttpResponse metrics_of_follower(const IncomingRequest& request) const;
   HttpResponse relay(const IncomingRequest& request, const CoordinatorSettings& leader) const;
@@ -41,6 +43,7 @@ class Api {
   std::string administrator_digest_;
   std::string peer_digest_;
   std::string folder_;  // its local_identity
+  mutable Restores restores_;
   mutable std::map<std::string, HttpsClient> others_;
   mutable SharedAnswers shared_;
   mutable PlotCache plots_;

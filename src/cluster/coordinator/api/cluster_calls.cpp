@@ -47,12 +47,11 @@ void change_user_once(const Call& call, const std::string& change, bool revokes,
 }
 
 // An operator may take another down on this word, so one that may be about to give up its vote and
-// fetch the records again is not yet up, unless none has better ones. Earlier releases do not check
-// theirs.
+// fetch the records again is not yet up, unless none has better ones.
 bool is_up(const Call& call, const Greeting& greeting) {
-  // One that was frozen during a restore still says that it is ready, in its old circle.
-  if (!greeting.ready || greeting.circle != call.peers.own().circle) return false;
-  if (call.site.alone() || greeting.store_format < kStoreFormat) return true;
+  // One that was frozen during a restore still says that it is ready, in its old epoch.
+  if (!greeting.ready || greeting.disk.epoch != call.peers.own().disk.epoch) return false;
+  if (call.site.alone()) return true;
   if (!greeting.is_damaged()) return greeting.has_sound_entries.has_value();
   return call.peers.own().is_damaged() &&
          call.peers.count([](const Greeting& other) { return !other.is_damaged(); }) == 0;

@@ -9,17 +9,15 @@
 
 #include "base/json.hpp"
 #include "cluster/coordinator/store/etcd_process.hpp"
+#include "cluster/coordinator/store/etcd_wal.hpp"
 #include "cluster/coordinator/store/file_store.hpp"
-#include "cluster/coordinator/store/forks.hpp"
 
 namespace millrace::coordinator {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Index kDiskFormat = 1;
-// How far what one coordinator has stored of another's age may lag.
-constexpr Index kAgeLag = 3;
+constexpr Index kDiskFormat = 2;
 constexpr std::uintmax_t kEtcdLogBytes = 66'000'000;
 
 Path record_file(const Site& site) { return site.data_folder / "disk.json"; }
@@ -91,13 +89,22 @@ bool has_record_of_a_copy(const Site& site) {
   }
 }
 
-// In 0.3.0 a doubted disk had only its own name for the doubt, which the others stored.
-void turn_doubts_into_spells(DiskRecord& record) {
-  for (const auto& [name, doubt] : std::exchange(record.shared_doubts, {}))
-    record.spells.insert(doubt);
-  if (record.doubt == 0) return;
-  record.spells.insert(record.doubt);
-  record.shared_doubts[record.owner] = record.doubt;
+// Format 1 had no epochs. It noted each start from a copy by its microsecond, and whether workers
+// then vouched for it. A disk that was *doubted* had records that they had yet to accept.
+void convert_format_1(const Json& stored, DiskRecord& record) {
+  for (const Json& restore : stored.value("restores", Json::array()))
+    if (restore.at(1).value("is_vouched_for", false))
+      record.epoch = std::max(record.epoch, restore.at(0).get<Index>());
+  record.pledge = record.epoch;
+  record.may_be_old = stored.value("doubted", false);
+  // It has promised not to start its etcd again, and has all that it ever stored.
+  if (!stored.value("heir", "").empty()) ++record.pledge;
+}
+
+void sync_all(const Path& folder) {
+  for (const auto& entry : fs::recursive_directory_iterator(folder))
+    File(entry.path(), O_RDONLY).sync();
+  for (const Path& each : {folder, folder.parent_path()}) sync_folder(each);
 }
 
 // The oldest first.
@@ -126,10 +133,11 @@ void move_aside(const Site& site, const Path& etcd_data) {
 
 }  // namespace
 
-MILLRACE_JSON(Restore, name, age, is_vouched_for, is_backed_up)
-MILLRACE_JSON(DiskRecord, owner, age, witnessed, workers, joining, doubted, doubt, spells,
-              shared_doubts, vouched_age, stamp, witnessed_vouched, upgraded_age, heir, restores,
-              was_overruled, key_in_use)
+MILLRACE_JSON(LastChange, epoch, kind, term, sequence)
+MILLRACE_JSON_ENUM(EpochOrigin, {EpochOrigin::majority, "majority"},
+                   {EpochOrigin::survivor, "survivor"}, {EpochOrigin::backup, "backup"})
+MILLRACE_JSON(DiskRecord, owner, epoch, origin, pledge, age, witnessed, progress, may_be_old,
+              joining, founding, address, workers, stamp, key_in_use)
 
 std::optional<DiskRecord> read_disk_record(const Site& site) {
   const Path file = record_file(site);
@@ -141,14 +149,8 @@ std::optional<DiskRecord> read_disk_record(const Site& site) {
   }
   if (stored.at("format") > kDiskFormat)
     fail<BadInput>("{} was written by a newer millrace", file.string());
-  stored.emplace("vouched_age", stored.at("age"));
   auto record = stored.get<DiskRecord>();
-  // 0.4.0 noted only the others' ages, so all ages up to the upgrade count as vouched for.
-  if (!stored.contains("witnessed_vouched")) {
-    record.witnessed_vouched = record.witnessed;
-    record.upgraded_age = record.age;
-  }
-  if (!stored.contains("spells")) turn_doubts_into_spells(record);
+  if (stored.at("format") == 1) convert_format_1(stored, record);
   // Earlier releases made no stamp, and a copy of a running coordinator has the present one.
   if (is_younger_than_its_contents(file, stored.value("born", Index{0})))
     record.stamp = kStampOfACopy;
@@ -185,43 +187,17 @@ void remove_stamps_but(const Site& site, Index kept) {
   sync_folder(site.data_folder);
 }
 
-std::vector<std::string> newer_disks(const std::map<std::string, DiskRecord>& disks,
-                                     Index majority) {
-  if (std::ranges::none_of(disks, [](const auto& disk) { return disk.second.doubted; })) return {};
-  DiskAges known;  // to disks that are not doubted, which shows an old copy among those
-  for (const auto& witness : disks)
-    for (const auto& disk : disks)
-      if (!witness.second.doubted)
-        known[disk.first] = std::max(known[disk.first], age_seen_by(witness, disk));
-  std::vector<std::string> names;
-  for (const auto& [name, disk] : disks)
-    if (!disk.doubted && !disk.joining && disk.age > 0 && disk.age >= known[name])
-      names.push_back(name);
-  const auto is_abandoned = [&](const std::string& name) {
-    return std::ranges::any_of(disks, [&](const auto& other) {
-      return other.second.doubted && has_abandoned(other.second, *disks.find(name));
-    });
-  };
-  // A majority of them would start their etcds anyway, and those must not meet the doubted.
-  if (std::ranges::count_if(names, is_abandoned) < majority) std::erase_if(names, is_abandoned);
-  if (std::ssize(names) >= majority) return names;
-  // One that was down while another went on has seen less.
-  std::ranges::stable_sort(names, std::greater(), [&](const std::string& name) {
-    Index ages = disks.at(name).vouched_age;
-    for (const auto& [other, age] : disks.at(name).witnessed_vouched) ages += age;
-    return ages;
-  });
-  for (const std::string& name : names) {
-    // Backups that run without workers witness each other's ages too.
-    DiskAges seen = disks.at(name).witnessed_vouched;
-    seen.merge(DiskAges(disks.at(name).witnessed));
-    if (std::ranges::all_of(disks, [&](const auto& other) {
-          return !other.second.doubted || seen[other.first] + kAgeLag >= other.second.vouched_age ||
-                 has_left_behind(other.second, *disks.find(name));
-        }))
-      return {name};
-  }
-  return {};
+bool has_etcd_data(const Site& site) { return fs::exists(etcd_folder(site) / "member" / "wal"); }
+
+LastChange progress_of_records(const Site& site, const DiskRecord& record) try {
+  const LogEnd end = end_of_wal(site);
+  const LastChange known = std::max(record.progress, end.changed);
+  if (known != LastChange{} || !end.has_earlier_head) return known;
+  if (record.may_be_old) return {.term = end.term, .sequence = end.index};
+  return {record.epoch, LastChange::kFromLog, end.term, end.index};
+} catch (const std::runtime_error& error) {
+  spdlog::warn("{}", error.what());
+  return record.progress;
 }
 
 std::optional<std::string> lack_of_room(const Site& site) {
@@ -232,7 +208,7 @@ std::optional<std::string> lack_of_room(const Site& site) {
 }
 
 void set_aside(const Site& site) {
-  if (fs::exists(etcd_folder(site) / "member" / "wal")) move_aside(site, etcd_folder(site));
+  if (has_etcd_data(site)) move_aside(site, etcd_folder(site));
 }
 
 // It is moved aside only once it is whole, so that a crash leaves no part that passes for a copy.
@@ -240,9 +216,7 @@ void set_copy_aside(const Site& site) {
   const Path copy = unfinished_copy(site);
   fs::remove_all(copy);
   fs::copy(etcd_folder(site), copy, fs::copy_options::recursive);
-  for (const auto& entry : fs::recursive_directory_iterator(copy))
-    File(entry.path(), O_RDONLY).sync();
-  sync_folder(copy);
+  sync_all(copy);
   move_aside(site, copy);
 }
 
@@ -255,6 +229,21 @@ std::optional<std::string> lack_of_room_for_copy(const Site& site) {
   if (room >= needed) return std::nullopt;
   return fmt::format("{} MB are free on its disk, and it needs {}", room / 1'000'000,
                      needed / 1'000'000);
+}
+
+bool has_records_aside(const Site& site) {
+  const std::set<Path> folders = folders_set_aside(site);
+  return !folders.empty() && has_etcd_data({.data_folder = *folders.rbegin()});
+}
+
+void take_back_records(const Site& site) {
+  const Path aside = *folders_set_aside(site).rbegin();
+  fs::remove_all(etcd_folder(site));
+  fs::copy(etcd_folder({.data_folder = aside}), etcd_folder(site), fs::copy_options::recursive);
+  sync_all(etcd_folder(site));
+  fs::copy(aside / kFilesFolder, site.data_folder / kFilesFolder,
+           fs::copy_options::recursive | fs::copy_options::skip_existing);
+  sync_all(site.data_folder / kFilesFolder);
 }
 
 void thin_set_aside(const Site& site) {

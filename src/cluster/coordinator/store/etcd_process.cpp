@@ -32,7 +32,7 @@ std::optional<Index> database_quota() {
 }
 
 Launch prepare(const Site& site, const std::vector<CoordinatorSettings>& members, EtcdStart start,
-               const ClusterFolder& circle, double slowness) {
+               const ClusterFolder& epoch, double slowness) {
   // etcd would make these folders without syncing their parents.
   create_folders(etcd_folder(site) / "member");
   std::vector<std::string> member_urls;
@@ -83,7 +83,7 @@ Launch prepare(const Site& site, const std::vector<CoordinatorSettings>& members
     options.emplace_back("max-learners", std::to_string(site.settings.coordinators.size()));
   if (start == EtcdStart::without_others) options.emplace_back("force-new-cluster", "true");
   for (const std::string side : {"", "peer-"}) {
-    const ClusterFolder& folder = side.empty() ? site.cluster : circle;
+    const ClusterFolder& folder = side.empty() ? site.cluster : epoch;
     options.emplace_back(side + "cert-file", folder.certificate_file());
     options.emplace_back(side + "key-file", folder.private_key_file());
     options.emplace_back(side + "trusted-ca-file", folder.authority_file());
@@ -178,8 +178,8 @@ Path etcd_folder(const Site& site) { return site.data_folder / "etcd"; }
 Path etcd_log(const Site& site) { return site.data_folder / "etcd.log"; }
 
 EtcdProcess::EtcdProcess(const Site& site, const std::vector<CoordinatorSettings>& members,
-                         EtcdStart start, const ClusterFolder& circle, double slowness)
-    : log_(etcd_log(site)), child_(prepare(site, members, start, circle, slowness)) {}
+                         EtcdStart start, const ClusterFolder& epoch, double slowness)
+    : log_(etcd_log(site)), child_(prepare(site, members, start, epoch, slowness)) {}
 
 void EtcdProcess::trim_log() const {
   std::error_code failed;

@@ -44,9 +44,9 @@ enum class EtcdStart {
 class EtcdProcess {
  public:
   // `members` matter only if it has no data. An election may take `slowness` times the usual.
-  // It talks to other members with the certificates of `circle`.
+  // It talks to other members with the certificates of its `epoch`.
   EtcdProcess(const Site& site, const std::vector<CoordinatorSettings>& members, EtcdStart start,
-              const ClusterFolder& circle, double slowness = 1);
+              const ClusterFolder& epoch, double slowness = 1);
 
   // Nothing while it runs.
   std::optional<int> exit_status() { return child_.status(); }

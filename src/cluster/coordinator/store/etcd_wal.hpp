@@ -2,17 +2,23 @@
 #pragma once
 
 #include "cluster/coordinator/site.hpp"
+#include "cluster/coordinator/store/history.hpp"
 
 namespace millrace::coordinator {
 
-// The term and the index of a log's last entry. Of any majority, the greatest has every commit.
-using LogEnd = std::pair<std::uint64_t, std::uint64_t>;
+struct LogEnd {
+  Index term = 0;  // of its last entry, as Raft counts
+  Index index = 0;
+  LastChange changed;             // the latest that its last heads name
+  bool has_earlier_head = false;  // one of those is an earlier release's
+};
 
+// Throws unless the log passes its checksums, but for a last record that a crash has torn.
 LogEnd end_of_wal(const Site& site);
 
 // Records all that a stopped member's write-ahead log holds as committed. EtcdStart::without_others
 // drops the rest, though the members that are gone may have committed and acknowledged it. Throws,
-// and changes nothing, unless the whole log passes its checksums.
+// and changes nothing, if `end_of_wal` would.
 void commit_whole_wal(const Site& site);
 
 }  // namespace millrace::coordinator

@@ -21,6 +21,7 @@ std::string text_of_head(const Head& head) {
   if (head.format < kFirstFormatWithSums) return stored.dump();
   stored["digest"] = head.digest;
   if (head.format >= kFirstFormatWithPleas) stored["granted_pleas"] = head.granted_pleas;
+  if (head.format >= kFirstFormatWithChanges) stored["changed"] = head.changed;
   const std::uint64_t sum = checksum(bytes_of(stored.dump()));
   stored["sum"] = sum;
   return stored.dump();
@@ -41,6 +42,7 @@ Head head_in(const std::string& text) {
     Head head{stored.at("leader"), stored.at("term"), stored.at("sequence"), format};
     read_member(stored, "digest", head.digest);
     read_member(stored, "granted_pleas", head.granted_pleas);
+    read_member(stored, "changed", head.changed);
     if (text_of_head(head) != text) throw HeadDamaged();
     return head;
   } catch (const Json::exception&) {
@@ -68,7 +70,7 @@ Head replace_head(EtcdClient& etcd, const Head& known) {
 std::optional<Head> claim_head(EtcdClient& etcd, const std::optional<Head>& seen,
                                const std::string& name, double slowness) {
   const Head last = seen.value_or(Head{});
-  Head claimed{name, last.term + 1, last.sequence + 1, kStoreFormat, last.digest};
+  Head claimed{name, last.term + 1, last.sequence + 1, kStoreFormat, last.digest, {}, last.changed};
   const std::string text = text_of_head(claimed);
   const auto expected = seen ? std::optional(text_of_head(*seen)) : std::nullopt;
   if (etcd.swap(kHeadKey, expected, text, {}, kClaimPatience * slowness) != text)
@@ -81,11 +83,17 @@ void Term::grant(std::vector<Index> pleas) {
   granted_pleas_ = std::move(pleas);
 }
 
+void Term::count_as_change(Index epoch) {
+  const std::lock_guard lock(mutex_);
+  changes_in_ = epoch;
+}
+
 Head Term::next_head() const {
   const std::lock_guard lock(mutex_);
   Head next = head_;
   ++next.sequence;
   next.granted_pleas = granted_pleas_;
+  if (changes_in_) next.changed = {*changes_in_, LastChange::kFromHead, next.term, next.sequence};
   return next;
 }
 
@@ -136,6 +144,7 @@ void Term::commit(const Changes& changes, std::optional<std::uint64_t> digest) {
     require_lasting();
     const std::lock_guard lock(mutex_);
     head_ = std::move(advanced);
+    changes_in_.reset();
     lasted_at_ = commit_began_.exchange(0);
     return;
   }

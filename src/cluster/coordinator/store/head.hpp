@@ -11,6 +11,7 @@
 
 #include "cluster/coordinator/shared_result.hpp"
 #include "cluster/coordinator/store/etcd_client.hpp"
+#include "cluster/coordinator/store/history.hpp"
 
 namespace millrace::coordinator {
 
@@ -20,7 +21,8 @@ inline constexpr std::string_view kNoQuorum =
 inline constexpr std::string_view kNoAnswerYet = "this coordinator's etcd does not answer yet";
 
 // Of every key in etcd. A leader reads earlier formats, and its claim raises the store to this one.
-inline constexpr Index kStoreFormat = 5;
+inline constexpr Index kStoreFormat = 6;
+inline constexpr Index kFirstFormatWithChanges = 6;
 
 inline constexpr const char* kHeadKey = "head";
 
@@ -31,6 +33,7 @@ struct Head {
   Index format = kStoreFormat;
   std::optional<std::uint64_t> digest;  // as in seals.hpp, once every entry has its seal
   std::vector<Index> granted_pleas;     // as in Greeting: the workers have vouched for this history
+  LastChange changed;
   bool operator==(const Head&) const = default;
 };
 
@@ -86,6 +89,8 @@ class Term {
   // For one thread at a time. Returns once the changes are durable, or ends the term and throws
   // Unavailable. The head keeps its digest unless it is given another.
   void commit(const Changes& changes, std::optional<std::uint64_t> digest = std::nullopt);
+  // The next commit is a change that people or workers may be told of, in that epoch.
+  void count_as_change(Index epoch);
   // The heads of later commits have these.
   void grant(std::vector<Index> pleas);
 
@@ -104,9 +109,10 @@ class Term {
   bool has_rivals_;  // there are other coordinators
   Index least_voters_;
   Index number_;
-  mutable std::mutex mutex_;  // of the next two: one thread loads the store while another commits
+  mutable std::mutex mutex_;  // of the next three: one thread loads the store while another commits
   Head head_;
   std::vector<Index> granted_pleas_;
+  std::optional<Index> changes_in_;
   std::atomic<Index> voters_;
   std::atomic<bool> over_ = false;
   std::atomic<double> slowness_ = 1;

@@ -6,11 +6,11 @@
 
 #include "base/file_lock.hpp"
 #include "base/machine.hpp"
+#include "cluster/coordinator/credentials.hpp"
+#include "cluster/coordinator/store/advice.hpp"
+#include "cluster/coordinator/store/declaration.hpp"
 #include "cluster/coordinator/store/entries.hpp"
 #include "cluster/coordinator/store/etcd_wal.hpp"
-#include "cluster/coordinator/store/forks.hpp"
-#include "cluster/coordinator/store/moves.hpp"
-#include "cluster/coordinator/store/verdicts.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -20,24 +20,15 @@ constexpr Index kExitsBeforeJoining = 3;
 constexpr Index kExitsBeforeFailing = 10;
 constexpr double kAgeingSeconds = 1;
 constexpr double kTryingDiskSeconds = 2;
-// In this time a member has read its log, and knows the other members.
-constexpr double kSettlingSeconds = 3;
 constexpr double kHeldBackSeconds = 1;
 // With no quorum, before etcd is started again with a longer or a shorter limit for its elections.
 constexpr double kSlowingSeconds = 20;
 constexpr double kQuickeningSeconds = 2;
-// With no quorum, before the members' addresses are suspected: since etcd started, and since a
-// quorum was given up for lost, which itself takes seconds.
-constexpr double kStrandingSeconds = 5;
+// With no quorum, before its log is taken to stand still.
 constexpr double kLapsedSeconds = 2;
-
-// Until then, newer records that are yet to be put back may name files that these do not.
-bool is_vouched_for(const Greeting& own) { return !own.unvouched && !own.disk.doubted; }
-bool is_in_a_vouched_quorum(const Greeting& other) { return other.ready && is_vouched_for(other); }
-
-bool has_etcd_data(const Site& site) {
-  return std::filesystem::exists(etcd_folder(site) / "member" / "wal");
-}
+// For which the same advice must stand, since greetings can be a moment old.
+constexpr double kAdvisingSeconds = 1;
+constexpr Seconds kBusyRest(0.02), kIdleRest(0.1);
 
 bool are_etcd_ports_free(const Site& site) {
   try {
@@ -48,11 +39,6 @@ bool are_etcd_ports_free(const Site& site) {
     return false;
   }
 }
-
-// An administrator makes this file when the other coordinators' disks are gone for good.
-Path survivor_file(const Site& site) { return site.data_folder / "sole-survivor"; }
-// What it holds if the coordinator has made it.
-constexpr std::string_view kOwnClaim = "this coordinator has the newest records\n";
 
 // While it exists, a lone coordinator's etcd holds only a part of its spare log.
 Path refilling_file(const Site& site) { return site.data_folder / "refilling"; }
@@ -65,25 +51,10 @@ EtcdMember::EtcdMember(const Site& site, EtcdClient& etcd, Peers& peers, FileSto
       peers_(peers),
       files_(files),
       membership_(site, etcd, peers),
-      circle_(site, peers),
+      certificates_(site.cluster),
       damage_watch_(site, etcd, peers),
       supervisor_("looking after etcd", [this] { return supervise(); }),
-      janitor_("tidying files", [this] {
-        // Until a term has begun it again, the spare log may name files that etcd does not.
-        if (const Greeting own = peers_.own();
-            !own.ready || (site_.alone() && (!own.leading || own.loading)))
-          return Seconds(0.2);
-        std::unique_lock lock(reconciling_);
-        const double began = monotonic_seconds();
-        files_.reconcile(etcd_, is_vouched_for(peers_.own()));
-        lock.unlock();
-        if (unmended_) {
-          membership_.mend_stored_members();
-          unmended_ = false;
-        }
-        // With very many files, it still takes only a small share of the time.
-        return Seconds(std::clamp(20 * (monotonic_seconds() - began), 2.0, 10.0));
-      }) {}
+      janitor_("tidying files", [this] { return tidy(); }) {}
 
 EtcdMember::~EtcdMember() { stop(); }
 
@@ -116,11 +87,49 @@ void EtcdMember::require_viable() const {
        lack_of_room(site_).value_or(fmt::format("{} says why", etcd_log(site_).string())));
 }
 
+Seconds EtcdMember::tidy() {
+  // Until a term has begun it again, the spare log may name files that etcd does not.
+  if (const Greeting own = peers_.own();
+      !own.ready || (site_.alone() && (!own.leading || own.loading)))
+    return Seconds(0.2);
+  std::unique_lock lock(reconciling_);
+  const double began = monotonic_seconds();
+  // Until workers have vouched, newer records may yet be put back, and name files that these do
+  // not.
+  files_.reconcile(etcd_, peers_.is_vouched_for());
+  lock.unlock();
+  if (unmended_) {
+    membership_.mend_stored_members();
+    unmended_ = false;
+  }
+  // With very many files, it still takes only a small share of the time.
+  return Seconds(std::clamp(20 * (monotonic_seconds() - began), 2.0, 10.0));
+}
+
+void EtcdMember::launch(const std::vector<CoordinatorSettings>& members, EtcdStart start) {
+  const Index epoch = peers_.own().disk.epoch;
+  certificates_ =
+      epoch == kFirstEpoch
+          ? site_.cluster
+          : with_authority_named(fmt::format("millrace epoch {}", epoch),
+                                 site_.data_folder / "certificates/epoch", site_.cluster);
+  started_ = in_quorum_at_ = monotonic_seconds();
+  process_.emplace(site_, members, start, certificates_, slowness_);
+  logged_.reset();
+  peers_.set_running(true);
+}
+
+void EtcdMember::halt() {
+  if (!process_) return;
+  process_.reset();
+  voting_ = false;
+  logged_.reset();
+  peers_.set_running(false);
+}
+
 // Neither being killed, nor a full disk, nor a port that is taken says anything against its data.
 Seconds EtcdMember::note_exit(int status) {
-  process_.reset();
-  // So etcd ends when another member has dropped it, too soon for check_addresses to tell.
-  if (status == 0 && !peers_.own().has_moved) peers_.set(&Greeting::has_moved, false);
+  halt();
   if (const auto lack = has_etcd_data(site_) ? lack_of_room(site_) : std::nullopt) {
     set_obstacle(fmt::format(
         "this coordinator's etcd stopped, and {}. Make room without deleting its records, and "
@@ -147,26 +156,12 @@ Seconds EtcdMember::supervise() {
              lack_of_room(site_).value_or(site_.alone() ? "" : outgrown.value_or("")));
   if (outgrown) {
     set_obstacle(*outgrown);
-    process_.reset();
+    halt();
     return Seconds(kHeldBackSeconds);
   }
-  has_been_in_a_quorum_ = has_been_in_a_quorum_ || peers_.own().ready;
   if (const auto status = process_ ? process_->exit_status() : std::nullopt)
     return note_exit(*status);
-  if (must_give_way(site_, peers_)) give_way();
-  if (peers_.own().ready && std::filesystem::exists(survivor_file(site_))) {
-    peers_.become_unvouched();
-    etcd_.require_quorum(peers_.slowness());  // `ready` outlasts a quorum by some seconds
-    peers_.set_doubted();
-    membership_.remove_absent_members();
-    std::filesystem::remove(survivor_file(site_));
-    spdlog::warn("there is a quorum, so {} has been removed", survivor_file(site_).string());
-  }
-  withdraw_overtaken_claim();
-  // A survivor may lack the last commits, however long it has been running.
-  const bool is_sole = std::filesystem::exists(survivor_file(site_));
-  peers_.set(&Greeting::sole_survivor, is_sole);
-  if (is_sole) peers_.become_unvouched();
+  heed_declaration();
   if (process_ && damage_watch_.should_rejoin()) {
     try {
       membership_.hand_over_etcd();
@@ -174,106 +169,39 @@ Seconds EtcdMember::supervise() {
       // The others then elect a leader themselves.
     }
     set_obstacle("this coordinator's records are damaged; it fetches them again from the others");
-    process_.reset();
+    halt();
     rejoins_ = true;
   }
-  if (process_ && !peers_.own().has_quorum() &&
-      (circle_.is_wrong() || is_on_a_losing_fork() || has_started_too_soon()))
-    process_.reset();
-  if (process_ && !site_.alone()) fit_elections_to_disks();
-  if (process_ && !site_.alone()) check_addresses();
-  const double now = monotonic_seconds();
-  if (!process_) {
-    started_ = now;
-    held_back_ = false;
-    circle_.leave();
-    start();
-    return Seconds(held_back_ ? kHeldBackSeconds : 0.02);
-  }
-  process_->trim_log();
-  if (is_sole && !voting_ && !site_.alone()) drop_others_if_none_can_vote();
-  if (!voting_ && !site_.alone()) catch_up();
-  peers_.follow_verdict();
+  if (process_) process_->trim_log();
+  const Seconds rest = site_.alone() ? tend_alone() : tend_among_others();
+  if (!voting_) return rest;
+  peers_.note_use();
   if (const Greeting own = peers_.own();
-      own.ready && is_vouched_for(own) && (site_.alone() || own.has_sound_entries == true))
+      own.ready && peers_.is_vouched_for() && (site_.alone() || own.has_sound_entries == true))
     thin_set_aside(site_);
-  if (!site_.alone() && now - aged_ >= kAgeingSeconds) {
-    peers_.grow_older();
-    aged_ = monotonic_seconds();
-    membership_.hand_over_etcd();
-  }
-  if (site_.alone() && now - aged_ >= kTryingDiskSeconds) {
+  return rest;
+}
+
+void EtcdMember::heed_declaration() {
+  const auto declared = read_declaration(site_.data_folder, site_.own.name);
+  const Greeting own = peers_.own();
+  if (!declared || own.order) return;
+  if (declared->is_restored) peers_.take_for_a_copy();
+  if (site_.alone() || !declared->is_source) return remove_declaration(site_.data_folder);
+  const bool is_backup = declared->is_restored || own.is_copy || own.disk.may_be_old;
+  peers_.give_order(
+      {.origin = is_backup ? EpochOrigin::backup : EpochOrigin::survivor, .is_stored = true});
+}
+
+Seconds EtcdMember::tend_alone() {
+  if (!process_) return start_alone(), kBusyRest;
+  if (const double now = monotonic_seconds(); now - aged_ >= kTryingDiskSeconds) {
     aged_ = now;
     peers_.try_disk();
   }
-  if (!voting_ && site_.alone())
+  if (!voting_)
     std::filesystem::exists(refilling_file(site_)) ? finish_refilling() : check_against_spare_log();
-  return Seconds(voting_ || !site_.alone() ? 0.1 : 0.02);
-}
-
-// A vote takes two writes, one after the other. If they outlast etcd's limit for an election, each
-// candidate gives up before it has won. That limit is fixed as etcd starts.
-void EtcdMember::fit_elections_to_disks() {
-  const double now = monotonic_seconds(), slowness = peers_.slowness();
-  const Greeting own = peers_.own();
-  if (own.ready || membership_.has_helper() || !own.trouble().empty() ||
-      std::ssize(peers_.answering()) + 1 < site_.majority())
-    stuck_since_ = now;
-  const double stuck = now - std::max(stuck_since_, started_);
-  const bool is_too_short = slowness >= 2 * slowness_ && stuck >= kSlowingSeconds;
-  const bool is_too_long = 2 * slowness <= slowness_ && stuck >= kQuickeningSeconds;
-  if (!is_too_short && !is_too_long) return;
-  spdlog::warn("etcd starts again, and allows an election {:.0f} s, as the disks need", slowness);
-  slowness_ = slowness;
-  process_.reset();
-}
-
-void EtcdMember::check_addresses() {
-  const double now = monotonic_seconds(), slowness = peers_.slowness();
-  const double patience = kLapsedSeconds * slowness;
-  if (peers_.own().has_quorum()) in_quorum_at_ = now;
-  if (now - stuck_since_ < patience) cease_to_be_stranded();
-  if (now - in_quorum_at_ < patience || now - started_ < kStrandingSeconds * slowness) return;
-  if (membership_.is_dropped()) return process_.reset();
-  if (now - stuck_since_ < patience) return;
-  voters_.clear();
-  std::optional<bool> has_moved;
-  for (const EtcdMemberInfo& member : members_known_to(site_.own.etcd_peer, circle_.folder())) {
-    if (member.learner) continue;
-    voters_.push_back(member.name);
-    if (member.name == site_.own.name) has_moved = member.peer_url != url_of(site_.own.etcd_peer);
-  }
-  if (has_moved == false)
-    has_moved = has_dropped_a_stuck_one(site_.own.name, peers_.answering_and_own(), voters_);
-  if (has_moved) peers_.set(&Greeting::has_moved, has_moved);
-  if (is_stranded()) process_.reset();
-}
-
-bool EtcdMember::is_stranded() const {
-  return peers_.own().has_moved.has_value() && voters_.size() > 1 &&
-         are_stranded(peers_.answering_and_own(), site_.majority());
-}
-
-void EtcdMember::cease_to_be_stranded() {
-  peers_.set(&Greeting::log_end, std::nullopt);
-  peers_.set(&Greeting::has_moved, std::nullopt);
-}
-
-void EtcdMember::elect_heir() {
-  set_obstacle(
-      "there is no quorum yet: the coordinators have moved, and those with the latest records "
-      "begin one at the new addresses. If this lasts, start them all");
-  if (!peers_.own().log_end) peers_.set(&Greeting::log_end, end_of_wal(site_));
-  const Greetings all = peers_.answering_and_own();
-  if (const auto heir = choose_heir(all, site_.majority()); heir && heir != site_.own.name) {
-    std::filesystem::remove(survivor_file(site_));
-    peers_.name_heir(*heir);
-    cease_to_be_stranded();
-  } else if (heir && has_inherited(site_.own.name, all, voters_, site_.majority()) &&
-             has_room_to_go_on_alone()) {
-    cease_to_be_stranded();
-    go_on_alone();
-  }
+  return voting_ ? kIdleRest : kBusyRest;
 }
 
 // If etcd stops for another reason than its data, this is of no use, and loses nothing.
@@ -291,8 +219,7 @@ void EtcdMember::start_alone() {
                          "gone; a new one is being filled from the spare log"
                        : std::string(kNoAnswerYet));
   if (refills) std::filesystem::remove_all(etcd_folder(site_));
-  process_.emplace(site_, site_.settings.coordinators, EtcdStart::resume_or_found, circle_.enter());
-  voting_ = false;
+  launch(site_.settings.coordinators, EtcdStart::resume_or_found);
 }
 
 // Before any claim, for each term begins the spare log again from what etcd has.
@@ -307,7 +234,7 @@ void EtcdMember::check_against_spare_log() {
   }
   if (rejoins_) {
     spdlog::error("this coordinator's etcd has lost changes, or takes none");
-    return process_.reset();
+    return halt();
   }
   voting_ = true;
   set_obstacle("");
@@ -320,7 +247,7 @@ void EtcdMember::finish_refilling() {
   try {
     refill(site_, etcd_, *spared);
   } catch (const std::exception&) {
-    process_.reset();
+    halt();
     throw;
   }
   std::filesystem::remove(refilling_file(site_));
@@ -330,67 +257,109 @@ void EtcdMember::finish_refilling() {
   set_obstacle("");
 }
 
-void EtcdMember::start() {
-  if (site_.alone()) return start_alone();
-  const auto resume_or_found = [&] {
-    peers_.set(&Greeting::log_end, std::nullopt);
-    peers_.start_beside_others();
-    process_.emplace(site_, site_.settings.coordinators, EtcdStart::resume_or_found,
-                     circle_.enter(), slowness_);
-    voting_ = false;
-    set_obstacle(std::string(kNoQuorum));
-  };
-
-  // It needs the others for a quorum anyway, so waiting for witnesses costs nothing.
-  if (!peers_.has_asked_all()) return;
-  if (is_replaced())
-    return set_obstacle(fmt::format(
+Seconds EtcdMember::tend_among_others() {
+  // It needs the others for a quorum anyway, so waiting for them costs nothing.
+  if (!peers_.has_asked_all()) return kBusyRest;
+  if (process_) fit_elections_to_disks();
+  if (!process_ && is_replaced()) {
+    set_obstacle(fmt::format(
         "the other coordinators reach another {} at {}, so this one takes no part. Unless it "
         "joins within seconds, it has been replaced, and should be stopped",
         site_.own.name, site_.own.api.text()));
-  if (std::exchange(rejoins_, false)) return join();
-  const bool has_data = has_etcd_data(site_);
-
-  const auto others = peers_.answering();
-  if (std::ssize(others) + 1 < site_.majority()) return set_obstacle(std::string(kNoQuorum));
-
-  if (awaits_newer_disks()) return cease_to_be_stranded();
-  // If workers refute the others, this one may yet prevail.
-  if (is_on_a_losing_fork()) {
-    cease_to_be_stranded();
-    if (peers_.count(is_in_a_vouched_quorum) > 0) return join();
-    return set_obstacle(
-        "this coordinator's records and another's have gone different ways since a restore. It "
-        "takes the others' once they have a quorum. To go on from its own, make it the "
-        "sole-survivor");
+    return kIdleRest;
   }
-
-  if (has_data && !has_been_in_a_quorum_ && !peers_.has_witnesses())
-    return set_obstacle(
-        "there is no quorum yet: start the workers or the remaining coordinators, so that it can "
-        "be told whether this coordinator's disk is up to date");
-
-  if (const auto reason = membership_.reason_to_hold_back()) {
-    held_back_ = true;
-    return set_obstacle(*reason);
+  examine_itself();
+  const Assembly view = peers_.view();
+  const Decision decision = decide(view);
+  const Contender& own = view.answering.at(view.own);
+  note_advice(decision, view);
+  switch (decision.action) {
+    case Action::rest:
+      halt();
+      break;
+    case Action::run:
+      return run(view);
+    case Action::join:
+      process_&& own.disk.joining&& own.disk.epoch ==
+                  view.answering.at(decision.other).disk.epoch &&
+              !own.is_copy
+          ? catch_up(view, decision.other)
+          : join(view, decision.other);
+      break;
+    case Action::take:
+      peers_.give_order(decision.order);
+      break;
+    case Action::withdraw:
+      // `ready` outlasts a quorum by some seconds.
+      if (!decision.other.empty())
+        membership_.etcd_of(decision.other).require_quorum(peers_.slowness());
+      spdlog::warn("the cluster does not go on from this coordinator's records, since {}",
+                   decision.other.empty() ? "others have newer ones, or too few answer"
+                                          : "there is a quorum");
+      drop_order();
+      break;
+    case Action::propose:
+      if (!has_room_to_go_on_alone()) return Seconds(kHeldBackSeconds);
+      peers_.propose(view,
+                     next_epoch(view, static_cast<Index>(1000 * unix_seconds()), random_name()));
+      break;
+    case Action::pledge:
+      drop_order();
+      peers_.commit_to(after_pledge(view, view.answering.at(decision.other).disk.pledge));
+      break;
+    case Action::found:
+      if (!has_room_to_go_on_alone()) return Seconds(kHeldBackSeconds);
+      found(view);
+      break;
   }
+  return kBusyRest;
+}
 
-  const DiskRecord disk = peers_.own().disk;
+// A vote takes two writes, one after the other. If they outlast etcd's limit for an election, each
+// candidate gives up before it has won. That limit is fixed as etcd starts.
+void EtcdMember::fit_elections_to_disks() {
+  const double now = monotonic_seconds(), slowness = peers_.slowness();
+  const Greeting own = peers_.own();
+  if (own.ready || membership_.has_helper() || !own.trouble().empty() ||
+      std::ssize(peers_.answering()) + 1 < site_.majority())
+    stuck_since_ = now;
+  const double stuck = now - std::max(stuck_since_, started_);
+  const bool is_too_short = slowness >= 2 * slowness_ && stuck >= kSlowingSeconds;
+  const bool is_too_long = 2 * slowness <= slowness_ && stuck >= kQuickeningSeconds;
+  if (!is_too_short && !is_too_long) return;
+  spdlog::warn("etcd starts again, and allows an election {:.0f} s, as the disks need", slowness);
+  slowness_ = slowness;
+  halt();
+}
 
-  const bool is_given_up = disk.joining || (!disk.heir.empty() && !peers_.own().sole_survivor);
-  if (has_data && !is_given_up && disk.age >= peers_.age_witnessed()) {
-    // etcd stops by itself if its data is damaged.
-    if (membership_.has_helper() &&
-        (early_exits_ >= kExitsBeforeJoining || membership_.is_dropped()))
-      return join();
-    return is_stranded() ? elect_heir() : resume_or_found();
+// For what its greeting says of its records.
+void EtcdMember::examine_itself() {
+  const double now = monotonic_seconds();
+  const Greeting own = peers_.own();
+  if (voting_ && own.has_quorum()) in_quorum_at_ = now;
+  const bool has_lapsed = now - in_quorum_at_ >= kLapsedSeconds * peers_.slowness();
+  const bool has_records = own.disk.joining
+                               ? own.disk.progress != LastChange{} && has_records_aside(site_)
+                               : has_etcd_data(site_);
+  if (own.disk.joining || !has_records) {
+    logged_ = own.disk.progress;
+  } else if (process_ && !has_lapsed) {
+    logged_.reset();
+  } else if (!logged_) {
+    logged_ = progress_of_records(site_, own.disk);
+    // An earlier release's is known by the end of its log, which elections move.
+    if (logged_->kind != LastChange::kFromHead && logged_ != own.disk.progress && !process_)
+      peers_.store_with(&DiskRecord::progress, *logged_);
   }
-
-  if (!has_data && join_survivor()) return;
-  if (disk.age > 0 || std::ranges::any_of(others, has_taken_part)) return join();
-  // Two empty disks must not found a second cluster while the third holds the first.
-  if (others.size() + 1 == site_.settings.coordinators.size()) return resume_or_found();
-  set_obstacle("there is no quorum yet: a new cluster begins once all its coordinators are up");
+  const bool is_dropped = process_ && has_lapsed && !own.disk.joining && membership_.is_dropped();
+  // etcd stops by itself if its data is damaged.
+  peers_.describe_records(
+      has_records, logged_,
+      rejoins_ || is_dropped || (!voting_ && early_exits_ >= kExitsBeforeJoining));
+  // Earlier releases did not store where the others look for it.
+  if (process_ && has_lapsed && has_records && own.disk.address.empty() && !own.disk.joining)
+    for (const EtcdMemberInfo& member : members_known_to(site_.own.etcd_peer, certificates_))
+      if (member.name == site_.own.name) peers_.store_with(&DiskRecord::address, member.peer_url);
 }
 
 // Only they can tell, for a machine may know its own name by any address. While they reach nobody,
@@ -405,180 +374,140 @@ bool EtcdMember::is_replaced() {
   return is_replaced_;
 }
 
-// The two must never meet in etcd, where the log that has had more elections overwrites the other.
-bool EtcdMember::awaits_newer_disks() {
-  const Disks disks = disks_after_verdicts(peers_);
-  const DiskRecord& own = disks.at(site_.own.name);
-  if (peers_.own().disk.doubted && !own.doubted) peers_.lift_doubt();
-  const std::vector<std::string> newer = newer_disks(disks, site_.majority());
-  const bool have_quorum = have_undoubted_quorum(peers_, disks);
-  const bool is_newer =
-      !have_quorum && has_etcd_data(site_) && std::ranges::count(newer, site_.own.name) > 0;
-  const bool is_sole = std::ssize(newer) < site_.majority();
-  const bool prevails = is_newer && (!is_sole || peers_.silent().empty());
-  if (prevails && is_sole && !std::filesystem::exists(survivor_file(site_)))
-    write_file_durably(survivor_file(site_), bytes_of(kOwnClaim));
-  peers_.set(&Greeting::prevails, prevails);
-
-  // A survivor that waits for nobody has called this one.
-  const bool is_called = peers_.count([](const Greeting& other) {
-    return other.sole_survivor && !other.prevails;
-  }) > 0;
-  if (!is_newer && (newer.empty() || !own.doubted || is_called)) return false;
-  if (have_quorum)
-    join();
-  else
-    set_obstacle(fmt::format(
-        "there is no quorum yet: the coordinators go back to the newer records of {}, for which "
-        "all of them must be up, and any with those records that has run on must be started again",
-        fmt::join(newer, " and ")));
-  return true;
-}
-
-// Workers may have vouched for the backups before those could give way.
-void EtcdMember::withdraw_overtaken_claim() {
-  const Path file = survivor_file(site_);
-  if (!std::filesystem::is_regular_file(file) || peers_.count(is_in_a_vouched_quorum) == 0 ||
-      !is_outnumbered(site_.own.name, disks_after_verdicts(peers_), site_.majority()) ||
-      read_file(file) != kOwnClaim)
+void EtcdMember::note_advice(const Decision& decision, const Assembly& view) {
+  const double now = monotonic_seconds();
+  const bool is_needed =
+      decision.wait == Wait::restore && std::ssize(view.answering) == view.coordinators;
+  if (!is_needed) advised_since_ = now;
+  peers_.set(&Greeting::awaits_restore_from,
+             now - advised_since_ >= kAdvisingSeconds ? decision.other : "");
+  // What etcd said as it stopped stands while it is started again and again.
+  if (decision.action == Action::withdraw ||
+      (decision.action == Action::run && early_exits_ > 0 && !process_))
     return;
-  membership_.helper().require_quorum(peers_.slowness());
-  std::filesystem::remove(file);
+  if (decision.action == Action::propose || decision.action == Action::found) return;
+  const bool takes_part =
+      decision.action == Action::run && voting_ && decision.wait != Wait::restore;
+  set_obstacle(takes_part ? "" : explain(decision, view));
 }
 
-bool EtcdMember::has_started_too_soon() const {
-  if (voting_ || peers_.own().sole_survivor || peers_.count(&Greeting::sole_survivor) > 0)
-    return false;
-  const Disks disks = disks_after_verdicts(peers_);
-  return std::ranges::count(newer_disks(disks, site_.majority()), site_.own.name) > 0 &&
-         !have_undoubted_quorum(peers_, disks);
+Seconds EtcdMember::run(const Assembly& view) {
+  if (!process_) {
+    if (const auto reason = membership_.reason_to_hold_back()) {
+      set_obstacle(*reason);
+      return Seconds(kHeldBackSeconds);
+    }
+    rejoins_ = false;
+    launch(site_.settings.coordinators, view.answering.at(view.own).disk.founding
+                                            ? EtcdStart::without_others
+                                            : EtcdStart::resume_or_found);
+    return kBusyRest;
+  }
+  if (!voting_) {
+    take_part();
+  } else if (monotonic_seconds() - aged_ >= kAgeingSeconds) {
+    peers_.grow_older();
+    aged_ = monotonic_seconds();
+    membership_.hand_over_etcd();
+  }
+  return kIdleRest;
 }
 
-bool EtcdMember::is_on_a_losing_fork() const {
-  return !peers_.own().sole_survivor &&
-         is_outnumbered(site_.own.name, disks_after_verdicts(peers_), site_.majority());
-}
-
-void EtcdMember::give_way() {
-  set_obstacle("this coordinator's records give way to newer ones");
-  cease_to_be_stranded();
-  process_.reset();
-  const std::lock_guard lock(reconciling_);
-  set_aside(site_);
-  std::filesystem::remove_all(etcd_folder(site_));
-  std::filesystem::remove(survivor_file(site_));
-  peers_.become_unvouched();
-  peers_.forget_disk();
+void EtcdMember::take_part() {
+  peers_.try_disk();  // which tells how long a quorum may take
+  membership_.ask_for_vote();
+  etcd_.require_quorum(peers_.slowness());
+  membership_.store_own_address(etcd_);
+  DiskRecord record = peers_.own().disk;
+  // Before anybody joins, or another start would drop them again.
+  record.founding = false;
+  record.address = url_of(site_.own.etcd_peer);
+  record.age = std::max<Index>(record.age, 1);
+  if (record != peers_.own().disk) peers_.store(record);
+  in_quorum_at_ = monotonic_seconds();
+  voting_ = unmended_ = true;
+  set_obstacle("");
 }
 
 // As a new member, and at first as a learner, which has no vote. The old data is set aside only
 // after the others have shown that they have a quorum without it.
-void EtcdMember::join() {
-  cease_to_be_stranded();
-  set_obstacle(
-      "this coordinator's disk is empty or out of date; it is catching up, for which the others "
-      "need a quorum");
-  EtcdClient& etcd = membership_.helper();
+void EtcdMember::join(const Assembly& view, const std::string& helper) {
+  halt();
+  if (const auto reason = membership_.reason_to_hold_back()) {
+    set_obstacle(*reason);
+    return std::this_thread::sleep_for(Seconds(kHeldBackSeconds));
+  }
+  EtcdClient& etcd = membership_.etcd_of(helper);
   etcd.require_quorum();  // brings that member's list up to date
   membership_.remove_predecessor(etcd);
+  const std::lock_guard lock(reconciling_);
   if (!peers_.own().disk.joining) set_aside(site_);
-  peers_.begin_joining();
+  peers_.commit_to(after_joining(view, helper));
   std::filesystem::remove_all(etcd_folder(site_));
-  if (peers_.count(is_in_a_vouched_quorum) > 0) thin_set_aside(site_);
+  if (view.answering.at(helper).is_vouched_for) thin_set_aside(site_);
   damage_watch_.begin_again();
+  rejoins_ = false;
+  early_exits_ = 0;
   etcd.add_learner(url_of(site_.own.etcd_peer));
-  start_beside(etcd.members());
-}
-
-void EtcdMember::start_beside(const std::vector<EtcdMemberInfo>& listed) {
-  // One that `cluster replace` has moved may still be listed at its old address.
   std::vector<CoordinatorSettings> members;
-  for (const EtcdMemberInfo& member : listed) {
+  for (const EtcdMemberInfo& member : etcd.members()) {
     const bool is_own = member.peer_url == url_of(site_.own.etcd_peer);
     members.push_back(
         {.name = is_own ? site_.own.name : fmt::format("other-{}", members.size()),
          .etcd_peer = Address::parse(member.peer_url.substr(member.peer_url.rfind('/') + 1))});
   }
-  process_.emplace(site_, members, EtcdStart::join, circle_.enter());
-  voting_ = false;
-  early_exits_ = 0;
+  launch(members, EtcdStart::join);
 }
 
-// Just enough empty members take their old places to elect a sole survivor, and too few to elect
-// one of themselves.
-bool EtcdMember::join_survivor() {
-  const auto others = peers_.answering();
-  const auto survivor = std::ranges::find_if(others, [](const auto& other) {
-    return has_taken_part(other) && other.second.sole_survivor;
-  });
-  if (survivor == others.end() || survivor->second.ready) return false;
-  const CoordinatorSettings settings = site_.find(survivor->first).value();
-  const auto listed = members_known_to(settings.etcd_peer, circle_.folder());
-  const auto voters = voters_for(site_, settings, listed, others);
-  if (!voters || std::ranges::count(*voters, site_.own.name) == 0) return false;
-  set_obstacle("this coordinator is catching up from the sole survivor");
-  // One after the other, for two etcds that start together wait for each other's version for ever.
-  // This throws until those before it answer.
-  for (auto earlier = voters->begin(); *earlier != site_.own.name; ++earlier)
-    members_known_to(site_.find(*earlier).value().etcd_peer, circle_.folder());
-  peers_.take_lost_place();
-  start_beside(listed);
-  return true;
-}
-
-// The others then join it as they would any quorum.
-void EtcdMember::drop_others_if_none_can_vote() {
-  // Others that have records may find a quorum, at addresses that this one never heard of, unless
-  // they are stuck. A majority that is stuck elects an heir instead.
-  const auto others = peers_.answering();
-  const Index with_records = std::ranges::count_if(others, has_taken_part);
-  if (std::ssize(others) + 1 < site_.majority() || with_records + 1 >= site_.majority() ||
-      with_records > peers_.count(is_stuck))
-    return;
-  if (has_dropped_others_ || monotonic_seconds() - started_ < kSettlingSeconds ||
-      voters_for(site_, site_.own, members_known_to(site_.own.etcd_peer, circle_.folder()), others))
-    return;
-  if (!has_room_to_go_on_alone()) return;
-  set_obstacle("the lost coordinators have moved, so the sole survivor begins a quorum by itself");
-  peers_.set_doubted();
-  go_on_alone();
+// A learner serves once it has all that the helper had when it arrived.
+void EtcdMember::catch_up(const Assembly& view, const std::string& helper) {
+  etcd_.require_serving();
+  const std::lock_guard lock(reconciling_);
+  files_.reconcile(membership_.etcd_of(helper), peers_.is_vouched_for());
+  DiskRecord record = peers_.own().disk;
+  record.progress = read_head(etcd_, Seconds(kLapsedSeconds)).value_or(Head{}).changed;
+  // A head names no change until this release has made one.
+  if (record.progress == LastChange{}) record.progress = view.answering.at(helper).disk.progress;
+  record.joining = false;
+  record.address = url_of(site_.own.etcd_peer);
+  peers_.store(record);
+  in_quorum_at_ = monotonic_seconds();
 }
 
 bool EtcdMember::has_room_to_go_on_alone() {
-  const auto lack = lack_of_room_for_copy(site_);
+  const auto lack = peers_.own().disk.joining ? std::nullopt : lack_of_room_for_copy(site_);
   if (lack)
     set_obstacle(fmt::format("{} waits for room to copy its records before it goes on alone: {}",
-                             peers_.own().sole_survivor ? "the sole survivor" : site_.own.name,
-                             *lack));
+                             site_.own.name, *lack));
   return !lack;
 }
 
-void EtcdMember::go_on_alone() {
-  process_.reset();
+void EtcdMember::found(const Assembly& view) {
+  if (peers_.own().disk.joining) {
+    take_back_records(site_);
+    return peers_.store_with(&DiskRecord::joining, false);
+  }
+  try {
+    end_of_wal(site_);
+  } catch (const std::exception& error) {
+    set_obstacle(
+        fmt::format("the cluster cannot go on from the records of {}: {}. Stop it, empty "
+                    "its data folder, and restore from another",
+                    site_.own.name, error.what()));
+    throw;
+  }
   set_copy_aside(site_);  // the only records that count are about to be rewritten
   commit_whole_wal(site_);
-  started_ = monotonic_seconds();
-  process_.emplace(site_, site_.settings.coordinators, EtcdStart::without_others, circle_.enter());
-  voting_ = false;
-  has_dropped_others_ = true;
+  DiskRecord record = after_founding(view);
+  record.address = url_of(site_.own.etcd_peer);
+  peers_.store(record);
+  spdlog::warn("epoch {} begins with this coordinator's records", record.epoch);
+  drop_order();
 }
 
-void EtcdMember::catch_up() {
-  peers_.try_disk();  // which tells how long a quorum may take
-  if (peers_.own().disk.joining) {
-    etcd_.require_serving();
-    const std::lock_guard lock(reconciling_);
-    files_.reconcile(membership_.helper(), is_vouched_for(peers_.own()));
-    peers_.grow_older();
-  }
-  membership_.ask_for_vote();
-  // A shorter wait, for the others may be about to elect an heir with it.
-  if (peers_.own().has_moved.has_value()) etcd_.require_serving();
-  etcd_.require_quorum(peers_.slowness());
-  membership_.store_own_address(etcd_);
-  voting_ = true;
-  unmended_ = true;
-  set_obstacle("");
+void EtcdMember::drop_order() {
+  remove_declaration(site_.data_folder);
+  peers_.set(&Greeting::order, std::nullopt);
 }
 
 }  // namespace millrace::coordinator

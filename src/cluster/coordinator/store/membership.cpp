@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
 #include "cluster/coordinator/store/etcd_process.hpp"
 
 namespace millrace::coordinator {
@@ -24,42 +22,11 @@ std::optional<EtcdMemberInfo> entry_for(const CoordinatorSettings& coordinator, 
 
 }  // namespace
 
-bool has_taken_part(const std::pair<const std::string, Greeting>& other) {
-  return other.second.disk.age > 0;
-}
-
-std::optional<std::vector<std::string>> voters_for(const Site& site,
-                                                   const CoordinatorSettings& survivor,
-                                                   const std::vector<EtcdMemberInfo>& listed,
-                                                   const std::map<std::string, Greeting>& others) {
-  // By name too, for one coordinator may have been given another's address.
-  const auto is_in_its_place = [&](const CoordinatorSettings& coordinator) {
-    return std::ranges::any_of(listed, [&](const EtcdMemberInfo& member) {
-      return !member.learner && member.name == coordinator.name &&
-             member.peer_url == url_of(coordinator.etcd_peer);
-    });
-  };
-  if (!is_in_its_place(survivor)) return std::nullopt;
-  std::vector<std::string> voters;
-  for (const auto& coordinator : site.settings.coordinators)
-    if (coordinator.name != survivor.name && is_in_its_place(coordinator))
-      voters.push_back(coordinator.name);
-  const std::size_t needed = std::ranges::count(listed, false, &EtcdMemberInfo::learner) / 2;
-  if (voters.size() < needed) return std::nullopt;
-  // Only an empty disk answers the call, and is doubted from then on.
-  std::stable_partition(voters.begin(), voters.end(), [&](const std::string& name) {
-    const auto other = others.find(name);
-    return other == others.end() || !has_taken_part(*other) || other->second.disk.doubted;
-  });
-  voters.resize(needed);
-  return voters;
-}
-
 Membership::Membership(const Site& site, EtcdClient& etcd, const Peers& peers)
     : site_(site), etcd_(etcd), peers_(peers), others_(clients_of_others(site)) {}
 
 std::optional<std::string> Membership::reason_to_hold_back() {
-  if (!has_helper()) return std::nullopt;
+  if (peers_.count(&Greeting::ready) == 0) return std::nullopt;
   const EtcdVersion own = require_safe_etcd(find_etcd());
   if (!reason_not_to_mix(own, EtcdVersion{})) return std::nullopt;  // not even with the oldest
   for (const auto& [name, greeting] : peers_.answering())
@@ -93,20 +60,24 @@ void Membership::hand_over_etcd() {
   if (const auto entry = entry_for(site_.find(*better).value(), etcd_)) etcd_.hand_over(entry->id);
 }
 
-bool Membership::has_helper() const {
-  return std::ranges::any_of(peers_.answering(),
-                             [](const auto& other) { return other.second.ready; });
+std::optional<std::string> Membership::helper() const {
+  const Index epoch = peers_.own().disk.epoch;
+  for (const auto& [name, other] : peers_.answering())
+    if (other.ready && other.disk.epoch == epoch) return name;
+  return std::nullopt;
 }
 
-EtcdClient& Membership::helper() {
-  for (const auto& [name, greeting] : peers_.answering())
-    if (greeting.ready) return others_.at(name);
-  fail<Unavailable>("the other coordinators have no quorum");
+bool Membership::has_helper() const { return helper().has_value(); }
+
+EtcdClient& Membership::etcd_of(const std::string& name) {
+  return name == site_.own.name ? etcd_ : others_.at(name);
 }
 
 // etcd finds that out by itself only if it knows where the others are.
 bool Membership::is_dropped() try {
-  EtcdClient& etcd = helper();
+  const auto name = helper();
+  if (!name) return false;
+  EtcdClient& etcd = etcd_of(*name);
   const auto is_listed = [&] {
     return std::ranges::any_of(etcd.members(), [&](const EtcdMemberInfo& member) {
       return member.name == site_.own.name || member.peer_url == url_of(site_.own.etcd_peer);
@@ -119,32 +90,18 @@ bool Membership::is_dropped() try {
   return false;
 }
 
-// A disk that was taken for lost may yet come back, with a log that contradicts the survivor's.
-void Membership::remove_absent_members() {
-  std::set<std::string> present{url_of(site_.own.etcd_peer)};
-  for (const auto& [name, greeting] : peers_.answering())
-    present.insert(url_of(site_.find(name).value().etcd_peer));
-  for (const EtcdMemberInfo& member : etcd_.members())
-    if (!present.contains(member.peer_url)) etcd_.remove_member(member.id);
-}
-
-// It had another address if `cluster replace` has moved it. But so may another have that has moved
-// with its records, and the quorum may rest on that one.
+// It had another address if `cluster replace` has moved it. One that has moved always joins afresh.
 void Membership::remove_predecessor(EtcdClient& etcd) const {
-  const auto answering = peers_.answering();
   const auto is_anothers = [&](const EtcdMemberInfo& member) {
-    const auto named = answering.find(member.name);
-    return (named != answering.end() && has_taken_part(*named) && !member.learner) ||
-           std::ranges::any_of(site_.others(), [&](const CoordinatorSettings& other) {
-             return url_of(other.etcd_peer) == member.peer_url;
-           });
+    return std::ranges::any_of(site_.others(), [&](const CoordinatorSettings& other) {
+      return url_of(other.etcd_peer) == member.peer_url;
+    });
   };
   for (const EtcdMemberInfo& member : etcd.members())
     if (!is_anothers(member)) etcd.remove_member(member.id);
 }
 
-// A member that has moved can still call the others, and so seems well. But they cannot send it
-// their database, and two such cannot reach each other.
+// One that has begun an epoch after a move is still listed at its old address.
 void Membership::store_own_address(EtcdClient& etcd) const {
   const std::string url = url_of(site_.own.etcd_peer);
   const std::vector<EtcdMemberInfo> members = etcd.members();
@@ -157,9 +114,9 @@ void Membership::store_own_address(EtcdClient& etcd) const {
 }
 
 void Membership::ask_for_vote() {
-  if (!has_helper()) return;
-  EtcdClient& etcd = helper();
-  store_own_address(etcd);
+  const auto name = helper();
+  if (!name) return;
+  EtcdClient& etcd = etcd_of(*name);
   if (const auto entry = entry_for(site_.own, etcd); entry && entry->learner)
     etcd.promote(entry->id);
 }

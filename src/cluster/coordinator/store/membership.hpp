@@ -6,22 +6,12 @@
 
 namespace millrace::coordinator {
 
-bool has_taken_part(const std::pair<const std::string, Greeting>& other);
-
-// The coordinators whose votes would just elect the survivor. It sends its database only to an
-// address that it has stored, so there are none if it or too many others have moved. One of the
-// lost may also have been removed, or have had no vote yet.
-std::optional<std::vector<std::string>> voters_for(const Site& site,
-                                                   const CoordinatorSettings& survivor,
-                                                   const std::vector<EtcdMemberInfo>& listed,
-                                                   const std::map<std::string, Greeting>& others);
-
 class Membership {
  public:
   Membership(const Site& site, EtcdClient& etcd, const Peers& peers);
 
-  // The etcd member of another coordinator that has a quorum.
-  EtcdClient& helper();
+  EtcdClient& etcd_of(const std::string& name);
+  // Whether another coordinator of its epoch has a quorum.
   bool has_helper() const;
   // Whether a helper shows that this coordinator is no member of its quorum.
   bool is_dropped();
@@ -31,13 +21,14 @@ class Membership {
   // Through any `etcd` that has a quorum.
   void remove_predecessor(EtcdClient& etcd) const;
   void store_own_address(EtcdClient& etcd) const;
-  // Has a helper, if there is one, list this member as a voter at its present address.
+  // Has a helper, if there is one, list this member as a voter.
   void ask_for_vote();
-  void remove_absent_members();
   void mend_stored_members();
   void hand_over_etcd();
 
  private:
+  std::optional<std::string> helper() const;
+
   const Site& site_;
   EtcdClient& etcd_;
   const Peers& peers_;

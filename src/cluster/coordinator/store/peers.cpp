@@ -7,7 +7,8 @@
 #include "base/json.hpp"
 #include "cluster/coordinator/credentials.hpp"
 #include "cluster/coordinator/own_key.hpp"
-#include "cluster/coordinator/store/forks.hpp"
+#include "cluster/coordinator/store/declaration.hpp"
+#include "cluster/coordinator/store/etcd_process.hpp"
 #include "cluster/coordinator/store/head.hpp"
 #include "cluster/leader/leader.hpp"
 
@@ -15,27 +16,23 @@ namespace millrace::coordinator {
 namespace {
 
 constexpr Seconds kGreetingPatience(1);
-constexpr Index kFirstFormatWithCircles = 5;
 constexpr double kMuchFaster = 5;
 constexpr double kHangingSeconds = 10;
 // The longest for which the coordinators' limits of time are meant.
 constexpr double kUsualWriteSeconds = 0.4;
 
-// Never 0.
-Index random_name() { return static_cast<Index>(checksum(random_bytes(8)) >> 12) + 1; }
-
-// A sole survivor's spells are of no account until it has broken with the disks that are lost.
-bool passes_on_its_spells(const Greeting& other) { return other.ready && !other.sole_survivor; }
-
 }  // namespace
 
-MILLRACE_JSON(Greeting, pid, data_dir, ready, leading, sole_survivor, workers, write_seconds, disk,
-              build, store_format, unvouched, is_copy, loading, refuted, prevails, sequence,
-              has_damaged_head, has_sound_entries, lack_of_room, backlog, listening, process,
-              reached, plea, free_disk_bytes, descriptor_limit, key_stage, key_cluster,
-              key_leaves_out, has_wrong_key, write_failure, has_moved, log_end, linked_workers,
-              key_name, dropped_keys, circle, name, sees_key_in_use, announcing, announced,
-              workers_up)
+Index random_name() { return static_cast<Index>(checksum(random_bytes(8)) >> 12) + 1; }
+
+MILLRACE_JSON(EpochOrder, origin, is_stored, gives_up, epoch)
+MILLRACE_JSON(Greeting, disk, has_records, progress, is_copy, has_moved, is_broken, has_witnesses,
+              age_seen_by_workers, is_running, in_quorum, is_vouched_for, order, pid, data_dir,
+              ready, leading, workers, write_seconds, build, store_format, unvouched, loading,
+              refuted, sequence, has_damaged_head, has_sound_entries, lack_of_room, backlog,
+              listening, process, reached, plea, free_disk_bytes, descriptor_limit, key_stage,
+              key_cluster, key_leaves_out, has_wrong_key, write_failure, linked_workers, key_name,
+              dropped_keys, name, sees_key_in_use, announcing, announced, workers_up)
 
 bool Greeting::is_much_faster_than(const Greeting& other) const {
   return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&
@@ -96,12 +93,9 @@ Peers::Peers(const Site& site)
     fail<BadInput>("{} belongs to {}, and this is {}; give it a folder of its own",
                    site.data_folder.string(), own_.disk.owner, owner);
   own_.is_copy = is_a_copy(site, own_.disk);
-  // Before anybody can ask. If the disk is full, the next write that succeeds stores it.
-  if (!site.alone() && own_.disk.age > 0) {
-    begin_spell(own_.disk);
-    if (own_.is_copy) note_restore(own_.disk, site.own.name);
-    try_disk();
-  }
+  // Before anybody can ask, and takes it for sound.
+  if (const auto declared = read_declaration(site.data_folder, site.own.name))
+    own_.is_copy |= declared->is_restored;
 
   for (const auto& other : site.others()) {
     HttpsClient& client = clients_.emplace_back(other.api, site.cluster, peer_token(site.cluster));
@@ -122,9 +116,10 @@ Seconds Peers::greet(const std::string& name, HttpsClient& client) {
   try {
     const auto response = client.post(fmt::format("{}hello", kPeerPrefix), "", kGreetingPatience);
     if (response.status != 200) fail<Unavailable>("it answered {}", response.body);
-    auto greeting = Json::parse(response.body).get<Greeting>();
-    if (greeting.store_format < kFirstFormatWithCircles) greeting.circle = kFirstCircle;
-    note({.greeting = std::move(greeting)});
+    const Json greeting = Json::parse(response.body);
+    if (greeting.value("store_format", 0) < kFirstFormatWithChanges)
+      fail<Unavailable>("it runs an earlier release of millrace");
+    note({.greeting = greeting.get<Greeting>()});
   } catch (const std::exception& error) {
     note({.failure = error.what()});
     throw;
@@ -145,11 +140,66 @@ Greeting Peers::own() const {
   if (const double waited = writing_since_ ? monotonic_seconds() - *writing_since_ : 0;
       waited >= kHangingSeconds)
     greeting.write_seconds = waited;
+
+  const DiskRecord& disk = own_.disk;
+  greeting.in_quorum = own_.ready && own_.is_running;
+  if (greeting.in_quorum && !disk.joining)
+    greeting.progress = std::max(disk.progress, own_.changed);
+  greeting.is_vouched_for =
+      greeting.in_quorum && !own_.unvouched && !is_refuted() && own_.changed.epoch == disk.epoch;
+  greeting.has_moved =
+      own_.has_records && !disk.address.empty() && disk.address != url_of(site_.own.etcd_peer);
+  greeting.age_seen_by_workers = own_.unvouched ? witnesses_.age() : 0;
+  // The last quorum that this disk was part of may have been with a coordinator that is now down.
+  Index workers = disk.workers;
+  for (const Greeting* other : others) workers = std::max(workers, other->disk.workers);
+  greeting.has_witnesses =
+      has_been_in_a_quorum_ || others.size() + 1 == site_.settings.coordinators.size() ||
+      std::ranges::any_of(others, &Greeting::ready) || witnesses_.suffice(workers);
   return greeting;
 }
 
-void Peers::become_unvouched() {
+Assembly Peers::view() const {
+  Assembly view{.own = site_.own.name, .coordinators = std::ssize(site_.settings.coordinators)};
+  for (const auto& [name, each] : answering_and_own()) view.answering[name] = each;
+  return view;
+}
+
+void Peers::set_running(bool is_running) {
   const std::lock_guard lock(mutex_);
+  has_been_in_a_quorum_ |= own_.ready;
+  own_.is_running = is_running;
+  own_.ready = false;
+  own_.progress.reset();
+}
+
+void Peers::describe_records(bool has_records, const std::optional<LastChange>& logged,
+                             bool is_broken) {
+  const std::lock_guard lock(mutex_);
+  has_been_in_a_quorum_ |= own_.ready;
+  own_.has_records = has_records;
+  own_.progress = logged;
+  own_.is_broken = is_broken;
+}
+
+void Peers::give_order(const EpochOrder& order) {
+  const std::lock_guard lock(mutex_);
+  if (!own_.order) own_.order = order;
+}
+
+bool Peers::is_refuted() const {
+  return own_.refuted == true || std::ranges::any_of(heard_, [&](const auto& other) {
+           const auto& greeting = other.second.greeting;
+           return greeting && greeting->refuted == true && own_.shares_a_quorum_with(*greeting);
+         });
+}
+
+bool Peers::is_vouched_for() const {
+  const std::lock_guard lock(mutex_);
+  return !own_.unvouched && !is_refuted();
+}
+
+void Peers::become_unvouched() {
   own_.unvouched = true;
   own_.plea = random_name();
 }
@@ -233,138 +283,50 @@ void Peers::hear_worker(const std::string& name, const DiskAges& ages) {
   witnesses_.hear(name, own == ages.end() ? 0 : own->second);
 }
 
-// The last quorum that this disk was part of may have been with a coordinator that is now down.
-bool Peers::needs_workers() const {
-  const auto others = answering();
-  return others.size() + 1 < site_.settings.coordinators.size() &&
-         std::ranges::none_of(
-             others,
-             [](const auto& other) { return other.second.ready || other.second.sole_survivor; }) &&
-         !own().sole_survivor;
+void Peers::commit_to(DiskRecord record) {
+  const Greeting self = own();
+  if (const std::lock_guard lock(mutex_); record.pledge != self.disk.pledge || self.is_copy)
+    become_unvouched();
+  if (std::exchange(is_overwritten_, false)) write_disk_record(site_, self.disk);
+  store_with_new_stamp(std::move(record));
 }
 
-Disks Peers::disks_of(const std::function<bool(const Greeting&)>& passes) const {
-  Disks disks;
-  for (const auto& [name, other] : answering())
-    if (passes(other)) disks[name] = other.disk;
-  return disks;
+void Peers::propose(const Assembly& view, Index epoch) {
+  commit_to(after_pledge(view, epoch));
+  const std::lock_guard lock(mutex_);
+  own_.order.value().epoch = epoch;
 }
 
-bool Peers::has_witnesses() const {
-  Index workers = own().disk.workers;
-  for (const auto& [name, greeting] : answering())
-    workers = std::max(workers, greeting.disk.workers);
-  return !needs_workers() ||
-         (own().is_copy ? witnesses_.are_all(workers) : witnesses_.suffice(workers));
-}
-
-Index Peers::age_witnessed() const {
-  Index age = needs_workers() ? witnesses_.age() : 0;
-  const Disks::value_type self{site_.own.name, own().disk};
-  for (const auto& [name, greeting] : answering())
-    age = std::max(age, age_seen_by({name, greeting.disk}, self));
-  return age;
+void Peers::take_for_a_copy() {
+  store_with(&DiskRecord::stamp, kStampOfACopy);
+  const std::lock_guard lock(mutex_);
+  become_unvouched();
 }
 
 void Peers::grow_older() {
-  const Greeting self = own();
-  DiskRecord record = self.disk;
-  record.age = std::max({record.age, age_witnessed(), witnesses_.age()}) + 1;
-  record.joining = false;
-  if (self.ready && !self.unvouched && !record.doubted) record.vouched_age = record.age;
-  Index workers = self.workers_up;
-  for (const auto& [name, greeting] : answering()) {
-    meet_restores(record, site_.own.name, greeting.disk, self.shares_a_quorum_with(greeting));
-    record.witnessed[name] = std::max(record.witnessed[name], greeting.disk.age);
-    Index& vouched = record.witnessed_vouched[name];
-    if (self.shares_a_quorum_with(greeting)) vouched = std::max(vouched, greeting.disk.vouched_age);
-    workers = std::max(workers, greeting.workers_up);
-  }
+  DiskRecord record = after_ageing(view());
+  Index workers = 0;
+  for (const auto& [name, each] : answering_and_own()) workers = std::max(workers, each.workers_up);
   if (workers > 0) record.workers = workers;
+  // Workers that remember more have let the records stand all the same.
+  if (own().is_vouched_for) record.age = std::max(record.age, witnesses_.age());
   store(std::move(record));
 }
 
-void Peers::begin_joining() {
-  DiskRecord record = own().disk;
-  // First, while its spells still tell which history it is from.
-  adopt_restores(record, site_.own.name, disks_of(&Greeting::ready));
-  record.joining = true;
-  record.heir.clear();
-  begin_first_spell(record);
-  record.doubted = count([](const Greeting& other) {
-                     return other.ready && (other.disk.doubted || other.sole_survivor);
-                   }) > 0;
-  if (record.doubted && count(&Greeting::is_copy) > 0) record.stamp = kStampOfACopy;
-  Disks quorum = disks_of(passes_on_its_spells);
-  note_quorum(record, quorum);
-  // It is about to have all that they have, and so is no longer outdated.
-  for (auto& [name, other] : quorum)
-    record.vouched_age = std::max(record.vouched_age, other.witnessed_vouched[site_.own.name]);
-  store(std::move(record));
-}
-
-void Peers::set_doubted() {
-  DiskRecord record = own().disk;
-  record.doubted = true;
-  begin_first_spell(record);
-  store(std::move(record));
-}
-
-void Peers::name_heir(const std::string& heir) {
-  DiskRecord record = own().disk;
-  record.heir = heir;
-  store(std::move(record));
-}
-
-void Peers::start_beside_others() {
-  Disks others;
-  for (const auto& [name, other] : answering()) others[name] = other.disk;
-  DiskRecord record = own().disk;
-  note_start_beside(record, others);
-  record.heir.clear();  // of a sole survivor, whose heir is lost
-  if (record != own().disk) store(std::move(record));
-}
-
-void Peers::lift_doubt() {
-  DiskRecord record = own().disk;
-  record.doubted = record.was_overruled = false;
-  record.shared_doubts.clear();
-  store(std::move(record));
-}
-
-void Peers::take_lost_place() {
-  constexpr Index kLeap = 1'000'000'000;
-  DiskRecord record = own().disk;
-  record.doubted = true;
-  record.age = age_witnessed() + kLeap;
-  adopt_restores(record, site_.own.name, disks_of(&Greeting::sole_survivor));
-  begin_first_spell(record);
-  if (count(&Greeting::is_copy) > 0) record.stamp = kStampOfACopy;
-  store(std::move(record));
-}
-
-void Peers::follow_verdict() {
+void Peers::note_use() {
   const Greeting self = own();
   if (!self.ready) return;
-  DiskRecord record = self.disk;
-  record.doubted = self.refuted.value_or(record.doubted);
-  for (const auto& [name, other] : answering()) {
-    if (!self.shares_a_quorum_with(other)) continue;
-    record.doubted = other.refuted.value_or(record.doubted);
-    meet_restores(record, site_.own.name, other.disk, true);  // the first answer waits for this
-  }
-  if (record.doubted && !self.disk.doubted && !self.sole_survivor) record.was_overruled = true;
-  if (!site_.alone() && record.doubt == 0) begin_spell(record);  // of a new cluster
-  note_quorum(record, disks_of([&](const Greeting& other) {
-                return self.shares_a_quorum_with(other) && passes_on_its_spells(other);
-              }));
-  if (!self.unvouched && !record.doubted) vouch_for_restore(record, site_.own.name);
-  if (self.sees_key_in_use) record.key_in_use = self.key_name;
-  if (record != self.disk) store(record);
-  if (self.unvouched || record.doubted || is_overwritten_) return;
+  if (self.sees_key_in_use && self.disk.key_in_use != self.key_name)
+    store_with(&DiskRecord::key_in_use, self.key_name);
+  if (!is_vouched_for() || is_overwritten_) return;
   // Anew at each start, or a restore that skips unchanged files, as rsync does, would keep it.
   // Also once `chmod` or the like has touched it.
-  if (std::exchange(has_stamped_, true) && record.stamp != 0 && !is_a_copy(site_, record)) return;
+  if (const DiskRecord record = own().disk;
+      !std::exchange(has_stamped_, true) || record.stamp == 0 || is_a_copy(site_, record))
+    store_with_new_stamp(record);
+}
+
+void Peers::store_with_new_stamp(DiskRecord record) {
   begin_writing();  // the `store` below ends it
   try {
     record.stamp = add_stamp(site_, record.stamp);
@@ -383,8 +345,6 @@ void Peers::try_disk() {
     // Its greeting says why.
   }
 }
-
-void Peers::forget_disk() { store({.owner = own().disk.owner}); }
 
 double Peers::begin_writing() {
   const std::lock_guard lock(mutex_);

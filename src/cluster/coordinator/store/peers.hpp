@@ -1,9 +1,4 @@
 // What the coordinators know of each other without etcd.
-//
-// Each disk has an *age*: a count that its coordinator raises, durably, about once a second while
-// its etcd member takes part. The others, and the workers, remember the highest age that they have
-// seen. A disk that is younger than a witness remembers has been replaced by an earlier copy, or
-// emptied.
 #pragma once
 
 #include <list>
@@ -13,16 +8,13 @@
 
 #include "cluster/coordinator/background.hpp"
 #include "cluster/coordinator/http/https_client.hpp"
-#include "cluster/coordinator/store/doubts.hpp"
-#include "cluster/coordinator/store/etcd_wal.hpp"
+#include "cluster/coordinator/store/disk.hpp"
+#include "cluster/coordinator/store/succession.hpp"
 #include "cluster/coordinator/store/witnesses.hpp"
 
 namespace millrace::coordinator {
 
-// Of a cluster that was never restored, and of 0.4.0. It has the cluster's own certificates.
-inline constexpr Index kFirstCircle = 0;
-
-struct Greeting {
+struct Greeting : Contender {
   std::string name;
   Index pid = 0;
   Index process = 0;  // at random, for two machines may well give the same pid
@@ -31,23 +23,19 @@ struct Greeting {
   std::string data_dir;
   bool ready = false;                   // its etcd member has caught up and has a quorum
   bool leading = false;                 // or about to
-  bool sole_survivor = false;           // the administrator says that the other disks are gone
   Index workers = 0;                    // about how many have sent it heartbeats lately
   Index workers_up = 0;                 // exactly, by its records, while it leads
   std::optional<Index> linked_workers;  // that have a link to it, if only to stand by
   double write_seconds = 0;             // the least that its last few durable writes took
-  DiskRecord disk;
   std::string build;
   Index store_format = 1;  // the newest that it reads
   // Since it started, nobody has shown that the cluster's records are not a backup.
   bool unvouched = false;
   // At random, and anew whenever it becomes unvouched. So a head that has this was written since.
   Index plea = 0;
-  bool is_copy = false;           // its folder is a copy of the one that they last vouched for
   bool loading = false;           // it leads, but has yet to read the records
   bool listening = false;         // it leads, but gives no orders until it has heard more workers
   std::optional<bool> refuted;    // by the workers, if it leads and has listened to them
-  bool prevails = false;          // its disk is one of newer_disks, and waits for the doubted
   Index sequence = 0;             // of its head, as it last read that
   bool has_damaged_head = false;  // its etcd member votes, but takes no changes
   std::optional<bool> has_sound_entries;  // once it has checked them
@@ -64,11 +52,9 @@ struct Greeting {
   bool has_wrong_key = false;          // so it would shut workers out, or let others in, if it led
   bool sees_key_in_use = false;        // by a worker, or by most coordinators
   double backlog = 0;                  // seconds for which a heartbeat waits to be read
-  // As in moves.hpp. Once it is stuck without a quorum: whether its etcd lists it at another
-  // address, or has dropped another that is stuck.
-  std::optional<bool> has_moved;
-  std::optional<LogEnd> log_end;  // once it has stopped its etcd for that
-  std::optional<Index> circle;    // as in circles.hpp, while its etcd runs
+  LastChange changed;                  // as its head says, while it is ready
+  // Every coordinator answers, and only a restore from that one can give them a quorum.
+  std::string awaits_restore_from;
   // The events for which it is calling the hook, and has last done so.
   std::string announcing;
   std::string announced;
@@ -80,7 +66,7 @@ struct Greeting {
   bool has_quorum() const { return ready || has_damaged_head; }
   // `ready` alone does not show that, for it outlasts a freeze by some seconds.
   bool shares_a_quorum_with(const Greeting& other) const {
-    return ready && other.ready && circle == other.circle;
+    return ready && other.ready && disk.epoch == other.disk.epoch;
   }
   bool is_damaged() const { return has_damaged_head || has_sound_entries == false; }
   // What is wrong with it, for people. Empty if nothing is.
@@ -93,6 +79,9 @@ using Greetings = std::map<std::string, Greeting>;  // by the coordinators' name
 
 inline constexpr std::string_view kPeerPrefix = "/peer/";
 
+// Never 0.
+Index random_name();
+
 // What coordinators show each other in place of a user's token.
 std::string peer_token(const ClusterFolder& cluster);
 
@@ -104,14 +93,20 @@ class Peers {
   ~Peers();
 
   Greeting own() const;
-  // Any member of its greeting but `disk` and `write_seconds`.
-  template <class T>
-  void set(T Greeting::*member, std::type_identity_t<T> value) {
+  Assembly view() const;
+  // Any member of its greeting but `disk`, `write_seconds` and those that `own` derives.
+  template <class T, class Whole>
+  void set(T Whole::*member, std::type_identity_t<T> value) {
     const std::lock_guard lock(mutex_);
     own_.*member = std::move(value);
   }
 
-  void become_unvouched();
+  void set_running(bool is_running);
+  void describe_records(bool has_records, const std::optional<LastChange>& logged, bool is_broken);
+  // Unless it has one.
+  void give_order(const EpochOrder& order);
+  // Whether workers have vouched for the records, and none has refuted them since.
+  bool is_vouched_for() const;
 
   // The name and the free bytes of the fullest coordinator in the majority that has most room. One
   // that is silent is taken to have plenty.
@@ -137,30 +132,25 @@ class Peers {
   DiskAges ages() const;
   // One that remembers no age, as after the loss of its disk, is no witness.
   void hear_worker(const std::string& name, const DiskAges& ages);
-  // Whether somebody has been heard who would know if this disk were an old copy.
-  bool has_witnesses() const;
-  // The greatest age of this coordinator's disk that a witness remembers.
-  Index age_witnessed() const;
 
   // These change the DiskRecord, and are for one thread.
-  // Raises the age beyond any that is witnessed, ends `joining`, and stores the others' ages.
+  void store(DiskRecord record);
+  template <class T>
+  void store_with(T DiskRecord::*member, std::type_identity_t<T> value) {
+    DiskRecord record = own().disk;
+    record.*member = std::move(value);
+    store(std::move(record));
+  }
+  // For a record that has taken account of what the folder is, which is then no longer a copy.
+  void commit_to(DiskRecord record);
+  // Pledges itself to that epoch, and has its order name it.
+  void propose(const Assembly& view, Index epoch);
+  void take_for_a_copy();
   void grow_older();
-  // Both this and take_lost_place make the disk a copy if it takes the doubted records of one.
-  void begin_joining();
-  void set_doubted();
-  void name_heir(const std::string& heir);
-  // Just before its etcd starts with the records that it has.
-  void start_beside_others();
-  // For a disk that has_missed_verdict.
-  void lift_doubt();
-  // For an empty disk that a sole survivor has called. Its age leaps beyond the lost disk's.
-  void take_lost_place();
-  // Stores what the workers have told the leader about the records.
-  void follow_verdict();
+  // Stores the key in use, and stamps the folder once workers have vouched for it.
+  void note_use();
   // Writes it as it is, so that a disk that is slow or hangs shows without ageing.
   void try_disk();
-  // Makes it the record of an empty disk.
-  void forget_disk();
 
  private:
   struct Answer {
@@ -169,18 +159,20 @@ class Peers {
   };
 
   Seconds greet(const std::string& name, HttpsClient& client);
-  bool needs_workers() const;
-  Disks disks_of(const std::function<bool(const Greeting&)>& passes) const;
+  // These two need the mutex.
+  void become_unvouched();
+  bool is_refuted() const;
+  void store_with_new_stamp(DiskRecord record);
   // Gives the time, from which a disk that hangs is timed.
   double begin_writing();
   void note_failed_write(const std::exception& error);
-  void store(DiskRecord record);
 
   const Site& site_;
   mutable std::mutex mutex_;
   Greeting own_;
   std::array<double, 3> write_seconds_{};
   std::optional<double> writing_since_;
+  bool has_been_in_a_quorum_ = false;  // since this process began, so its disk is no old copy
   bool has_stamped_ = false;
   bool is_overwritten_ = false;  // its folder, by a copy, while this process was running
   std::map<std::string, Answer> heard_;

@@ -32,10 +32,4 @@ bool Witnesses::suffice(Index expected) const {
   return 2 * std::ssize(heard_) > expected || waited > kPatienceSeconds;
 }
 
-bool Witnesses::are_all(Index expected) const {
-  if (!suffice(expected)) return false;
-  const std::lock_guard lock(mutex_);
-  return std::ssize(heard_) >= expected;
-}
-
 }  // namespace millrace::coordinator

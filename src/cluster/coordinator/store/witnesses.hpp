@@ -21,8 +21,6 @@ class Witnesses {
   // Whether enough have been heard, if the cluster last had `expected` workers. Even 0 needs a
   // witness, for the disk may have been copied before the first worker joined.
   bool suffice(Index expected) const;
-  // The same for a disk that is known to be a copy, for which no time makes up for a witness.
-  bool are_all(Index expected) const;
 
  private:
   mutable std::mutex mutex_;
