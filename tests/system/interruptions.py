@@ -19,7 +19,7 @@ from cluster import background, wait_until, write_case
 from nodes import Nodes
 from relay import Hangup, relayed
 from test_interrupted_commands import kill_export_at
-from test_restores import age, is_doubted
+from test_restores import age
 from test_uploaded_fields import FROM_FILE, GRID as UPLOADED_GRID, N
 
 SAFE_STEP, WEAK_STEP = 20, 80
@@ -123,6 +123,11 @@ def three_coordinators(folder):
         coordinator.update({key: f"127.0.0.1:{next(ports)}" for key in sorted(old, key=old.get)})
     (cluster.folder / "cluster.json").write_text(json.dumps(settings, indent=2))
     return Nodes(cluster.up())
+
+
+def is_doubted(nodes, name):
+    """As releases up to 0.5.0 store it."""
+    return json.loads((nodes.data(name) / "disk.json").read_text()).get("doubted", False)
 
 
 def let_age(nodes, *names):

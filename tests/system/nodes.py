@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 from pathlib import Path
@@ -61,6 +62,20 @@ class Nodes(contextlib.ExitStack):
     def start_from_sole_survivor(self, survivor, *workers):
         (self.data(survivor) / "sole-survivor").touch()
         self.start(*self.coordinators, *workers)
+
+    def advice(self):
+        """The coordinator from which some message says to restore."""
+        found = re.search(r"cluster restore --from ([\w-]+)`", str(self.answers()))
+        return found and found[1]
+
+    def restore(self):
+        """Does as a message says, and gives the coordinator that it names."""
+        source = wait_until(self.advice)
+        self.cluster.command("cluster", "restore", "--from", source)
+        return source
+
+    def declare(self, name, source):
+        self.cluster.command("cluster", "restore", "--from", source, "--data", self.data(name))
 
     def answers(self, path="/v1/jobs", token=None):
         """The status and body from each coordinator that is listening."""

@@ -149,7 +149,7 @@ def test_one_that_has_gone_on_alone_stores_nothing_until_another_has_joined(star
         shutil.rmtree(nodes.data(second))
         nodes.start(second)
         wait_until(nodes.answers)
-        obstacle = nodes.data(second) / "disk.json.next"  # so that it cannot begin to join
+        obstacle = nodes.data(second) / "etcd.log"  # so that its etcd cannot start
         (obstacle / "in the way").mkdir(parents=True)
         (nodes.data(survivor) / "sole-survivor").touch()
         nodes.start(survivor, *nodes.workers)

@@ -11,24 +11,25 @@ from pathlib import Path
 import pytest
 
 from api import Api
-from archives import change_disk_record, drop_from_disk_record
+from archives import change_disk_record
 from cluster import children_of, holds_for, wait_until
 from nodes import Nodes
 from test_moved_coordinators import move, settings_of
+from test_restores import wait_until_ready
 
 
 def record(nodes, name):
     return json.loads((nodes.data(name) / "disk.json").read_text())
 
 
-def wait_until_all_pass(nodes, key, margin, beyond=None, without=()):
-    beyond = beyond or max(record(nodes, name)[key] for name in nodes.coordinators)
-    wait_until(lambda: all(record(nodes, name)[key] > beyond + margin
-                           for name in nodes.coordinators if name not in without))
+def wait_until_all_pass(nodes, key, margin, without=()):
+    names = [name for name in nodes.coordinators if name not in without]
+    before = {name: max(record(nodes, name)[key], 1) for name in names}
+    wait_until(lambda: all(record(nodes, name)[key] > before[name] + margin for name in names))
 
 
 def back_up(nodes, names, folder):
-    wait_until_all_pass(nodes, "vouched_age", 0)
+    wait_until_all_pass(nodes, "age", 0)
     stopped = dict.fromkeys([*names, *nodes.coordinators])
     nodes.kill(*stopped)
     for name in names:
@@ -46,112 +47,99 @@ def etcds_of(nodes):
     return found
 
 
-@pytest.mark.parametrize("count, newer, backups_ran, seed, is_of_0_4", [
-    (3, 1, False, 0, False), (3, 1, True, 1, False), (3, 2, True, 4, False), (5, 1, True, 3, False),
-    (3, 1, True, 2, True), (3, 1, "without waiting", 5, False)])
-def test_newer_folders_prevail_over_backups_that_no_worker_has_seen(
-    start_cluster, case, tmp_path, count, newer, backups_ran, seed, is_of_0_4
+@pytest.mark.parametrize("count, newer, backups_ran, seed", [
+    (3, 1, False, 0), (3, 1, True, 1), (3, 2, True, 4), (5, 1, True, 3),
+    (3, 1, "without waiting", 5)])
+def test_newer_folders_are_named_beside_backups_that_no_worker_has_seen(
+    start_cluster, case, tmp_path, count, newer, backups_ran, seed
 ):
     cluster = start_cluster(workers=1, coordinators=count)
     with Nodes(cluster) as nodes:
         names = nodes.coordinators
-        wait_until_all_pass(nodes, "vouched_age", 0)
-        nodes.kill(*names)
-        for name in names:
-            shutil.copytree(nodes.data(name), tmp_path / "backup" / name)
-        nodes.start(*names)
+        back_up(nodes, names, tmp_path / "backup")
         job = cluster.submit(case())
         rows = cluster.watch(job)
-        wait_until_all_pass(nodes, "vouched_age", 2)
+        wait_until_all_pass(nodes, "age", 2)
         nodes.kill(*names, *nodes.workers)
-        newest = max(record(nodes, name)["age"] for name in names)
         for name in names:
             nodes.data(name).rename(tmp_path / name)
             nodes.put_back(name, tmp_path / "backup" / name)
-        shutil.rmtree(tmp_path / "backup")
+        for name in "backup", *names[newer:]:
+            shutil.rmtree(tmp_path / name)
         if backups_ran:
             nodes.start(*names)
+            nodes.restore()
+            nodes.wait_for_refusal("--keep-saves")
             if backups_ran == "without waiting":
-                nodes.wait_for_refusal("--keep-saves")
                 cluster.command("cluster", "accept-loss", "--keep-saves")
-                wait_until_all_pass(nodes, "vouched_age", 4, beyond=newest)
-            wait_until_all_pass(nodes, "age", 2, beyond=newest)
+            wait_until_ready(nodes, *names)
             nodes.kill(*names)
         for name in names[:newer]:
-            if is_of_0_4:
-                drop_from_disk_record(
-                    tmp_path / name / "disk.json", "witnessed_vouched", "upgraded_age", "heir")
             nodes.put_back(name, tmp_path / name)
         for started, name in enumerate(random.Random(seed).sample(names, count), 1):
             nodes.start(name)
             wait_until(lambda: len(nodes.answers()) == started)
         nodes.start(*nodes.workers)
+        if backups_ran == "without waiting":  # so each side has a change that the other lacks
+            nodes.wait_for_refusal(f"--from {names[0]} --discard-newer")
+            cluster.command("cluster", "restore", "--from", names[0], "--discard-newer")
+        else:
+            wait_until(lambda: nodes.advice() in names[:newer])
+            if newer == 1 and backups_ran:
+                nodes.wait_for_refusal(f"{names[0]} has newer records than the leader")
+                cluster.command("cluster", "accept-loss", "--delete-saves", status=2)
+            assert nodes.restore() in names[:newer]
         nodes.wait_for_all()
         assert cluster.watch(job) == rows
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.4.0 left no note of the restore")
-def test_a_newer_folder_prevails_over_backups_that_0_4_ran(start_cluster, tmp_path):
-    with Nodes(start_cluster(workers=1, coordinators=3)) as nodes:
-        newer, *backups = names = nodes.coordinators
-        back_up(nodes, names, tmp_path)
-        wait_until_all_pass(nodes, "vouched_age", 2)
-        nodes.kill(*names, *nodes.workers)
-        newest = max(record(nodes, name)["age"] for name in names)
-        nodes.data(newer).rename(tmp_path / "newer")
-        for name in names:
-            nodes.put_back(name, tmp_path / name)
-        nodes.start(*names)
-        wait_until(lambda: all(min(each["age"], each["witnessed"][newer]) > newest
-                               for each in (record(nodes, name) for name in backups)))
-        nodes.kill(*names)
-        nodes.put_back(newer, tmp_path / "newer")
-        for name in names:
-            drop_from_disk_record(nodes.data(name) / "disk.json", "witnessed_vouched",
-                                  "upgraded_age", "heir", "restores", "was_overruled", "key_in_use")
-        nodes.start(*names)
-        assert newer not in wait_until(
-            lambda: [name for name in names if (nodes.data(name) / "set-aside").exists()])
-
-
-def test_a_newer_folder_prevails_though_it_has_started_beside_an_empty_one(start_cluster, tmp_path):
-    with Nodes(start_cluster(workers=1, coordinators=3)) as nodes:
+def test_two_old_disks_beside_one_that_runs_on_name_the_command_and_refuse_another(
+    start_cluster, case, tmp_path
+):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
         newer, restored, empty = nodes.coordinators
-        wait_until_all_pass(nodes, "vouched_age", 0)
-        nodes.kill(restored)
-        shutil.copytree(nodes.data(restored), tmp_path / "backup")
-        nodes.start(restored)
-        wait_until_all_pass(nodes, "vouched_age", 3)
-        nodes.kill(*nodes.coordinators)
-        nodes.put_back(restored, tmp_path / "backup")
-        shutil.rmtree(nodes.data(empty))
-        nodes.start(newer, empty)
-        wait_until(lambda: etcds_of(nodes))
-        nodes.start(restored)
+        back_up(nodes, [restored], tmp_path)
+        job = cluster.submit(case())
+        rows = cluster.watch(job)
         nodes.wait_for_all()
+        assert "have a quorum" in cluster.command(
+            "cluster", "restore", "--from", newer, status=2).stderr
+        nodes.kill(restored, empty)
+        nodes.put_back(restored, tmp_path / restored)
+        shutil.rmtree(nodes.data(empty))
+        nodes.start(restored, empty)
+        assert f"restore --from {newer}`" in cluster.command("status", job, status=None).stderr
+        for source, why in (restored, "has later changes"), (empty, "has no records"):
+            assert why in cluster.command("cluster", "restore", "--from", source, status=2).stderr
+        assert Api(cluster, newer, "another").post("/v1/restore", {"from": newer})[0] == 403
+        assert nodes.restore() == newer
+        nodes.wait_for_all()
+        assert cluster.watch(job) == rows
 
 
 def test_a_backup_that_has_run_gives_way_to_a_survivor_that_started_first(start_cluster, tmp_path):
     with Nodes(start_cluster(workers=1, coordinators=3)) as nodes:
         newer, empty, late = names = nodes.coordinators
         back_up(nodes, names, tmp_path)
-        wait_until_all_pass(nodes, "vouched_age", 3)
+        nodes.cluster.command("user", "add", "ada")
+        wait_until_all_pass(nodes, "age", 1)
         nodes.kill(*names, *nodes.workers)
-        newest = max(record(nodes, name)["age"] for name in names)
         nodes.data(newer).rename(tmp_path / "newer")
         for name in names:
             nodes.put_back(name, tmp_path / name)
         nodes.start(*names)
-        wait_until_all_pass(nodes, "age", 0, beyond=newest)
+        nodes.restore()
+        wait_until_ready(nodes, *names)
         nodes.kill(*names)
         nodes.put_back(newer, tmp_path / "newer")
         (nodes.data(newer) / "sole-survivor").touch()
         nodes.start(newer, late)
-        wait_until((nodes.data(late) / "set-aside").exists, timeout=30)
+        wait_until_ready(nodes, newer, late)
         shutil.rmtree(nodes.data(empty))
         nodes.start(empty, *nodes.workers)
         nodes.wait_for_all()
-        assert not (nodes.data(newer) / "set-aside").exists()
+        assert Api.leader(nodes.cluster).get("/v1/users") == (200, ["ada"])
 
 
 def test_a_backup_that_was_off_as_the_loss_was_accepted_makes_a_quorum(start_cluster, tmp_path):
@@ -159,19 +147,19 @@ def test_a_backup_that_was_off_as_the_loss_was_accepted_makes_a_quorum(start_clu
     with Nodes(cluster) as nodes:
         first, second, absent = names = nodes.coordinators
         back_up(nodes, names, tmp_path)
-        wait_until_all_pass(nodes, "vouched_age", 1)
+        wait_until_all_pass(nodes, "age", 1)
         cluster.command("user", "add", "ada")
         cluster.command("user", "remove", "ada")  # which waits for the worker to hear of it
         nodes.kill(*names)
         for name in names:
             nodes.put_back(name, tmp_path / name)
         nodes.start(*names)
-        wait_until(lambda: all(len(record(nodes, name)["shared_doubts"]) == 2 for name in names))
+        nodes.restore()
+        wait_until_ready(nodes, *names)
         nodes.kill(absent)
         refusal = cluster.command("cluster", "accept-loss", "--keep-saves", status=2).stderr
         assert "nothing was done" in refusal
         cluster.command("cluster", "accept-loss", "--delete-saves")
-        wait_until(lambda: not record(nodes, second)["doubted"])
         nodes.kill(first)
         wait_until(lambda: "no quorum" in str(nodes.answers()))
         nodes.start(absent)
@@ -179,7 +167,7 @@ def test_a_backup_that_was_off_as_the_loss_was_accepted_makes_a_quorum(start_clu
         wait_until(lambda: Api.leader(cluster).post("/v1/accept-loss/keep-saves", {})[0] == 200)
 
 
-def test_a_doubted_disk_does_not_overwrite_backups_from_its_doubt_that_have_gone_on(
+def test_a_refuted_disk_does_not_overwrite_backups_of_its_quorum_that_have_gone_on(
     start_cluster, case, tmp_path
 ):
     cluster = start_cluster(workers=1, coordinators=3)
@@ -190,7 +178,7 @@ def test_a_doubted_disk_does_not_overwrite_backups_from_its_doubt_that_have_gone
             nodes.wait_for_refusal("older than those seen")
             wait_until(lambda: sum(body["ready"] for _, body in nodes.answers("/v1/health")) == 3)
 
-        wait_until_all_pass(nodes, "vouched_age", 0)
+        wait_until_all_pass(nodes, "age", 0)
         nodes.kill(third)
         cluster.watch(cluster.submit(case()))
         nodes.kill(*pair)
@@ -198,7 +186,6 @@ def test_a_doubted_disk_does_not_overwrite_backups_from_its_doubt_that_have_gone
             shutil.rmtree(nodes.data(name))
         nodes.start_from_sole_survivor(third)
         wait_for_the_doubt()
-        wait_until(lambda: all(record(nodes, name)["shared_doubts"] for name in names))
         nodes.freeze(*names)
         for name in pair:
             shutil.copytree(nodes.data(name), tmp_path / name)
@@ -214,23 +201,16 @@ def test_a_doubted_disk_does_not_overwrite_backups_from_its_doubt_that_have_gone
         for name in pair:
             nodes.put_back(name, tmp_path / name)
         nodes.start(*pair)
+        nodes.restore()
         nodes.wait_for_refusal("older than those seen")
         cluster.command("cluster", "accept-loss", "--delete-saves")
         job = cluster.submit(case())
         rows = cluster.watch(job)
-        wait_until(lambda: not any(record(nodes, name)["doubted"] for name in pair))
         nodes.kill(pair[0])
         wait_until(lambda: "no quorum" in str(nodes.answers()))
-        log = cluster.folder / "logs" / f"{third}.log"
-        logged = len(log.read_text())
         nodes.start(third)
-        # The latter if that backup was made before it had noted how far the third was vouched for.
-        reasons = f"newer records of {pair[1]}", "have gone different ways"
-        wait_until(lambda: any(reason in log.read_text()[logged:] for reason in reasons), 20)
-        nodes.kill(third)
-        nodes.start(pair[0])
         assert cluster.watch(job) == rows
-        nodes.start(third)
+        nodes.start(pair[0])
         nodes.wait_for_all()
         assert cluster.watch(job) == rows
 
@@ -244,21 +224,28 @@ def put_back_as_a_snapshot(nodes, name, copy):
                            stamp=next(nodes.data(name).glob("stamp*")).stat().st_ctime_ns)
 
 
+def put_back_as_a_declared_snapshot(nodes, name, copy):
+    put_back_as_a_snapshot(nodes, name, copy)
+    if name in nodes.coordinators:
+        nodes.declare(name, nodes.coordinators[0])
+
+
 def restore_all_but_the_third(nodes, case, tmp_path, stop=Nodes.kill, put_back=Nodes.put_back):
     """Gives a job that has run since, and its rows."""
     *pair, third = nodes.coordinators
     restored = [*pair, *nodes.workers]
     back_up(nodes, restored, tmp_path)
-    wait_until_all_pass(nodes, "vouched_age", 6)
+    wait_until_all_pass(nodes, "age", 2)
     nodes.freeze(*restored, third)
     stop(nodes, third)
     nodes.kill(*restored)
     for name in restored:
         put_back(nodes, name, tmp_path / name)
     nodes.start(*restored)
+    if put_back is Nodes.put_back:
+        nodes.restore()
     job = nodes.cluster.submit(case())
     rows = nodes.cluster.watch(job)
-    wait_until(lambda: all(record(nodes, name)["stamp"] > 0 for name in pair))
     return job, rows
 
 
@@ -275,42 +262,37 @@ def test_one_that_was_off_as_the_whole_cluster_was_restored_joins_afresh(
             for name in pair:
                 nodes.put_back(name, nodes.data(name).rename(tmp_path / f"moved-{name}"))
         nodes.start(third, *pair * are_moved)
+        if are_moved:
+            assert nodes.restore() in pair
         nodes.wait_for_all()
         assert cluster.watch(job) == rows
         assert (nodes.data(third) / "set-aside").exists()
 
 
-def test_one_that_claimed_to_be_newer_just_as_the_backups_were_vouched_for_joins_them(
+def test_a_sole_survivor_beside_a_working_quorum_joins_it(
     start_cluster, case, tmp_path
 ):
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:
         third = nodes.coordinators[-1]
         job, rows = restore_all_but_the_third(nodes, case, tmp_path)
-        (nodes.data(third) / "sole-survivor").write_text(
-            "this coordinator has the newest records\n")
+        (nodes.data(third) / "sole-survivor").touch()
         nodes.start(third)
         wait_until((nodes.data(third) / "set-aside").exists, timeout=30)
         nodes.wait_for_all()
         assert cluster.watch(job) == rows
 
 
-@pytest.mark.parametrize("has_run_longer", [False, True])
 def test_a_sole_survivor_does_not_give_way_to_one_that_missed_the_restore(
-    start_cluster, case, tmp_path, has_run_longer
+    start_cluster, case, tmp_path
 ):
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:
         survivor, emptied, third = nodes.coordinators
         job, rows = restore_all_but_the_third(nodes, case, tmp_path)
-        if has_run_longer:
-            seen = record(nodes, third)["witnessed"][survivor]
-            wait_until(lambda: record(nodes, survivor)["vouched_age"] > seen + 3)
         nodes.kill(survivor, emptied)
         shutil.rmtree(nodes.data(emptied))
         nodes.start_from_sole_survivor(survivor)
-        assert wait_until(lambda: [name for name in (survivor, third)
-                                   if (nodes.data(name) / "set-aside").exists()]) == [third]
         nodes.wait_for_all()
         assert cluster.watch(job) == rows
 
@@ -320,7 +302,8 @@ class LogsMet(Exception):
 
 
 @pytest.mark.parametrize("put_back", [
-    Nodes.put_back, pytest.param(put_back_as_a_snapshot, marks=pytest.mark.xfail(
+    Nodes.put_back, put_back_as_a_declared_snapshot,
+    pytest.param(put_back_as_a_snapshot, marks=pytest.mark.xfail(
         strict=True, raises=LogsMet, reason="a snapshot looks like an ordinary start"))])
 def test_an_etcd_that_was_frozen_during_a_restore_is_kept_out(
     start_cluster, case, tmp_path, put_back
@@ -361,40 +344,78 @@ def test_one_that_was_frozen_during_a_restore_is_not_up_until_it_has_joined(
         assert (nodes.data(third) / "set-aside").exists()
 
 
-def test_restored_records_are_shown_only_once_their_disks_note_that_they_count(
-    start_cluster, tmp_path
-):
-    """Until then the third, which has later records, would prevail if it were started."""
+def test_one_that_is_only_a_moment_ahead_of_a_backup_joins_afresh(start_cluster, tmp_path):
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:
-        *pair, third = nodes.coordinators
-        restored = [*pair, *nodes.workers]
+        ahead, second, third = names = nodes.coordinators
+        restored = [second, third, *nodes.workers]
+
+        def count_terms():
+            return sum(log.read_text().count("leading in term")
+                       for log in cluster.folder.glob("logs/coordinator-*.log"))
+
+        terms = count_terms()
         back_up(nodes, restored, tmp_path)
-        nodes.kill(*restored, third)
+        wait_until(lambda: count_terms() > terms)
+        nodes.kill(*names, *nodes.workers)
         for name in restored:
             nodes.put_back(name, tmp_path / name)
         nodes.start(*restored)
-        wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
-        for name in pair:
-            assert [note["is_vouched_for"] for _, note in record(nodes, name)["restores"]
-                    if note["name"] == name] == [True]
+        nodes.restore()
+        cluster.command("user", "add", "ada")
+        nodes.start(ahead)
+        nodes.wait_for_all()
+        assert (nodes.data(ahead) / "set-aside").exists()
+        nodes.kill(third)
+        shutil.rmtree(nodes.data(third))
+        nodes.start(third)
+        nodes.wait_for_all()
+        cluster.command("user", "add", "bo")
+        nodes.kill(second)
+        wait_until(lambda: (200, ["ada", "bo"]) in nodes.answers("/v1/users"))
+
+
+@pytest.mark.parametrize("leader_returns", [True, False])
+def test_a_change_that_a_restored_follower_has_only_in_etcd_is_kept(
+    start_cluster, tmp_path, leader_returns
+):
+    cluster = start_cluster(workers=1, coordinators=3)
+    with Nodes(cluster) as nodes:
+        third, *pair = nodes.coordinators
+        back_up(nodes, pair + nodes.workers, tmp_path)
+        cluster.command("user", "add", "abandoned")
+        nodes.kill(*nodes.coordinators, *nodes.workers)
+        for name in pair + nodes.workers:
+            nodes.put_back(name, tmp_path / name)
+        nodes.start(*pair)
+        nodes.restore()
+        wait_until_ready(nodes, *pair)
+        leader, follower = sorted(
+            pair, key=lambda name: not Api(cluster, name).get("/v1/health")[1]["leader"])
+        (process,) = nodes.groups(follower)
+        os.kill(process, signal.SIGSTOP)  # its etcd runs on
+        nodes.start(*nodes.workers)
+        wait_until(lambda: Api(cluster, leader).post("/v1/users", {"name": "ada"})[0] == 200)
+        nodes.kill(*pair)
+        nodes.start(third, follower, *[leader] * leader_returns)
+        wait_until(lambda: (200, ["ada"]) in nodes.answers("/v1/users"))
 
 
 def test_a_restore_at_new_addresses_keeps_its_first_change(start_cluster, tmp_path):
-    """One of the two joins the other afresh, and drops its own note of the restore."""
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:
         third, *pair = nodes.coordinators
         restored = [*pair, *nodes.workers]
         back_up(nodes, restored, tmp_path)
         cluster.command("user", "add", "abandoned")
-        wait_until_all_pass(nodes, "vouched_age", 2)
+        wait_until_all_pass(nodes, "age", 2)
         nodes.kill(*restored, third)
         for name in restored:
             nodes.put_back(name, tmp_path / name)
         for name in pair:
             move(cluster, name)
         nodes.start(*restored)
+        nodes.restore()
 
         def is_confirmed_by(name):
             with contextlib.suppress(OSError):
@@ -402,8 +423,6 @@ def test_a_restore_at_new_addresses_keeps_its_first_change(start_cluster, tmp_pa
 
         wait_until(lambda: any(map(is_confirmed_by, pair)))
         nodes.kill(*pair)
-        for name in pair:
-            assert any(note["is_vouched_for"] for _, note in record(nodes, name)["restores"])
         nodes.start(*nodes.coordinators)
         nodes.wait_for_all()
         assert Api.leader(cluster).get("/v1/users") == (200, ["ada"])
@@ -430,7 +449,7 @@ def test_a_leader_that_was_frozen_during_a_restore_gives_no_orders_and_joins_afr
         nodes.wait_for_all()
         nodes.kill(*nodes.coordinators)  # so that its term is later than the backups' next
         nodes.start(*nodes.coordinators)
-        wait_until_all_pass(nodes, "vouched_age", 1)
+        wait_until_all_pass(nodes, "age", 1)
         frozen = cluster.nodes(leader=True)[0]["name"]
         restored = [name for name in nodes.coordinators + nodes.workers if name != frozen]
         nodes.freeze(frozen)
@@ -440,6 +459,7 @@ def test_a_leader_that_was_frozen_during_a_restore_gives_no_orders_and_joins_afr
             for name in restored:
                 nodes.put_back(name, tmp_path / name)
             nodes.start(*restored)
+            nodes.restore()
             job = cluster.submit(case())
             rows = cluster.watch(job)
         finally:
@@ -488,8 +508,8 @@ def test_one_that_missed_a_restore_does_not_prevail_after_the_next(start_cluster
         for name in pair:
             nodes.put_back(name, tmp_path / "second" / name)
         nodes.start(*nodes.coordinators)
-        wait_until(lambda: any(record(nodes, name)["doubted"] for name in pair))
-        assert holds_for(2, lambda: not (nodes.data(pair[0]) / "set-aside").exists())
+        assert nodes.restore() in pair
+        nodes.wait_for_refusal("older than those seen")
         cluster.command("cluster", "accept-loss", "--delete-saves")
         nodes.wait_for_all()
         assert cluster.watch(job) == rows
@@ -515,8 +535,7 @@ def test_a_sole_survivor_may_be_named_just_as_the_others_fall_silent(start_clust
         assert cluster.watch(job) == rows
 
 
-def test_the_voters_for_a_sole_survivor_of_five_start_in_turn(start_cluster, case):
-    """Two etcds that happen to start together wait for each other for ever."""
+def test_a_sole_survivor_of_five_needs_any_two_others(start_cluster, case):
     cluster = start_cluster(workers=1, coordinators=5)
     job = cluster.submit(case())
     rows = cluster.watch(job)
@@ -527,10 +546,8 @@ def test_the_voters_for_a_sole_survivor_of_five_start_in_turn(start_cluster, cas
         for name in first, second, *rest:
             shutil.rmtree(nodes.data(name))
         (nodes.data(survivor) / "sole-survivor").touch()
-        nodes.start(second, *rest, survivor)
-        log = cluster.folder / "logs" / f"{second}.log"
-        wait_until(lambda: "from the sole survivor" in log.read_text())
-        assert holds_for(2, lambda: not (nodes.data(second) / "etcd").exists())
-        nodes.start(first)
+        nodes.start(*rest, survivor)
+        wait_until(lambda: any(status == 200 for status, _ in nodes.answers()))
+        nodes.start(first, second)
         nodes.wait_for_all()
         assert cluster.watch(job) == rows

@@ -254,6 +254,7 @@ def test_a_later_key_does_not_outvote_a_cluster_that_was_restored(machines, tmp_
     if is_emptied:
         shutil.rmtree(machines.root / third / "data")
     machines.start(*restored)
+    machines.cluster.command("cluster", "restore", "--from", pair[0], "--discard-newer")
     wait_until(lambda: machines.cluster.command("nodes", status=None).returncode == 0)
     machines.start(third)
 

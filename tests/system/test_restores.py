@@ -1,5 +1,6 @@
 """Backups, sole survivors and folders that are put back, as the manual has them."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -18,6 +19,14 @@ def age(nodes, name):
     return json.loads((nodes.data(name) / "disk.json").read_text())["age"]
 
 
+def wait_until_ready(nodes, *names):
+    def is_ready(name):
+        with contextlib.suppress(OSError):
+            return Api(nodes.cluster, name).get("/v1/health")[1]["ready"]
+
+    wait_until(lambda: all(map(is_ready, names)))
+
+
 @pytest.mark.parametrize("returning", [1, 2])
 def test_newer_folders_can_be_put_back_after_a_sole_survivor(
     start_cluster, case, tmp_path, returning
@@ -30,24 +39,20 @@ def test_newer_folders_can_be_put_back_after_a_sole_survivor(
         job = cluster.submit(case())
         rows = cluster.watch(job)
         nodes.kill(*lost)
-        newest = max(age(nodes, name) for name in lost)
         for name in lost:
             nodes.data(name).rename(tmp_path / name)
         nodes.start_from_sole_survivor(survivor)
         nodes.wait_for_refusal("Bring back the coordinators' newest data folders")
-        wait_until(lambda: all(age(nodes, name) > newest + 2 for name in nodes.coordinators))
+        wait_until_ready(nodes, *nodes.coordinators)
 
         nodes.kill(*nodes.coordinators)
         for name in lost[:returning]:
             nodes.put_back(name, tmp_path / name)
         nodes.start(*nodes.coordinators)
+        assert nodes.restore() in lost[:returning]
         nodes.wait_for_all()
         assert cluster.watch(job) == rows
         assert list(nodes.data(survivor).glob("set-aside/*/etcd/member/snap/db"))
-
-
-def is_doubted(nodes, name):
-    return json.loads((nodes.data(name) / "disk.json").read_text())["doubted"]
 
 
 def accept_a_loss_without_the_survivor(nodes, case, stop=Nodes.kill):
@@ -61,14 +66,10 @@ def accept_a_loss_without_the_survivor(nodes, case, stop=Nodes.kill):
         shutil.rmtree(nodes.data(name))
     nodes.start_from_sole_survivor(survivor)
     nodes.wait_for_refusal("older than those seen")
-    wait_until(lambda: all("does not lead" in body["error"] or "older than" in body["error"]
-                           for _, body in nodes.answers()))
-    ages = {name: age(nodes, name) for name in nodes.coordinators}
-    wait_until(lambda: all(age(nodes, name) > ages[name] + 2 for name in ages))
+    wait_until_ready(nodes, *nodes.coordinators)
     stop(nodes, survivor)
     nodes.wait_for_refusal("older than those seen")
     nodes.cluster.command("cluster", "accept-loss", "--delete-saves")
-    wait_until(lambda: not any(is_doubted(nodes, name) for name in lost))
     job = nodes.cluster.submit(case())
     return job, nodes.cluster.watch(job)
 
@@ -85,8 +86,6 @@ def stop_before_the_others_hear_of_its_start(nodes, name):
     for group in nodes.groups(*others):
         os.kill(group, signal.SIGSTOP)
     wait_until(lambda: log.read_text().count("etcd is running") > starts)
-    began = age(nodes, name)
-    wait_until(lambda: age(nodes, name) > began)
     nodes.kill(name)
     nodes.signal(signal.SIGCONT, *others)
 
@@ -105,7 +104,7 @@ def test_one_that_was_down_as_the_loss_was_accepted_makes_a_quorum(start_cluster
         assert cluster.watch(job) == rows
 
 
-def test_one_that_missed_the_verdict_and_went_on_alone_gives_way(start_cluster, case):
+def test_one_that_missed_the_verdict_and_went_on_alone_names_the_newer(start_cluster, case):
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:
         emptied, newer, absent = nodes.coordinators
@@ -117,6 +116,7 @@ def test_one_that_missed_the_verdict_and_went_on_alone_gives_way(start_cluster, 
         nodes.wait_for_refusal("older than those seen")
         nodes.kill(emptied, absent)
         nodes.start(*nodes.coordinators)
+        assert nodes.restore() == newer
         nodes.wait_for_all()
         assert cluster.watch(job) == rows
 
@@ -361,7 +361,8 @@ def test_a_worker_with_an_empty_disk_is_no_witness_for_two_coordinators(start_cl
         nodes.wait_for_all()
 
 
-def restore_beside_a_worker_that_was_off(start_cluster, case, tmp_path, keeps_inodes, off=1):
+def restore_beside_a_worker_that_was_off(start_cluster, case, tmp_path, keeps_inodes, off=1,
+                                         is_declared=False):
     cluster = start_cluster(workers=1 + off)
     job = cluster.submit(case(**ENDLESS), "--workers", 1)
     (busy,) = cluster.wait_for(job, lambda status: status["saved_step"] > 0)["nodes"]
@@ -380,6 +381,8 @@ def restore_beside_a_worker_that_was_off(start_cluster, case, tmp_path, keeps_in
                 (tmp_path / "backup" / name).rename(nodes.data(lone) / name)
         else:
             nodes.put_back(lone, tmp_path / "backup")
+        if is_declared:
+            nodes.declare(lone, lone)
         nodes.start(lone, *idle)
         nodes.wait_for_refusal(f"waits to hear from {busy}.")
         nodes.start(busy)
@@ -398,10 +401,16 @@ def test_a_snapshot_is_not_shown_on_the_word_of_a_worker_that_was_off_since(
     restore_beside_a_worker_that_was_off(start_cluster, case, tmp_path, keeps_inodes=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="it cannot be told from a power cut that one of three did not survive")
-def test_a_snapshot_is_not_shown_though_most_workers_were_off_since(start_cluster, case, tmp_path):
-    restore_beside_a_worker_that_was_off(start_cluster, case, tmp_path, keeps_inodes=True, off=2)
+UNDECLARED = pytest.mark.xfail(
+    strict=True, raises=AssertionError,
+    reason="it cannot be told from a power cut that most workers did not survive")
+
+
+@pytest.mark.parametrize("is_declared", [True, pytest.param(False, marks=UNDECLARED)])
+def test_a_snapshot_is_not_shown_though_most_workers_were_off_since(
+    start_cluster, case, tmp_path, is_declared
+):
+    restore_beside_a_worker_that_was_off(start_cluster, case, tmp_path, True, 2, is_declared)
 
 
 def stamp(nodes, name):
@@ -439,14 +448,17 @@ def test_folders_that_are_restored_in_place_are_known_for_copies(start_cluster, 
                         shutil.rmtree(there)
                     part.rename(there)
         nodes.start(*names, off)
+        nodes.wait_for_refusal("has a copy of a data folder")
+        nodes.restore()
         nodes.wait_for_refusal("from a copy of their data")
         nodes.start(busy)
         nodes.wait_for_refusal("older than those seen")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="it cannot be told from a power cut that the others did not survive")
-def test_three_snapshots_are_not_shown_to_a_worker_that_was_off(start_cluster, case, tmp_path):
+@pytest.mark.parametrize("is_declared", [True, pytest.param(False, marks=UNDECLARED)])
+def test_three_snapshots_are_not_shown_to_a_worker_that_was_off(
+    start_cluster, case, tmp_path, is_declared
+):
     cluster = start_cluster(workers=2, coordinators=3)
     with Nodes(cluster) as nodes:
         names, (off, busy) = nodes.coordinators, nodes.workers
@@ -461,7 +473,11 @@ def test_three_snapshots_are_not_shown_to_a_worker_that_was_off(start_cluster, c
         for name in names:
             shutil.rmtree(nodes.data(name))
             (tmp_path / name).rename(nodes.data(name))
+            if is_declared:
+                nodes.declare(name, names[0])
         nodes.start(*names, off)
+        if is_declared:
+            nodes.wait_for_refusal(f"waits to hear from {busy}.")
         assert holds_for(30, lambda: all(status == 503 for status, _ in nodes.answers()))
 
 

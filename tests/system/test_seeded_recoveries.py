@@ -1,4 +1,5 @@
-"""Any mixture of restores, lost disks and moves ends in a quorum that has the newest records.
+"""Any mixture of restores, lost disks and moves ends in a quorum that has the newest records,
+if the administrator does as the messages say.
 
 MILLRACE_RECOVERY_SEEDS=100 tries that many.
 """
@@ -14,7 +15,7 @@ import pytest
 from cluster import wait_until
 from nodes import Nodes
 from test_moved_coordinators import move
-from test_regained_quorums import record, wait_until_all_pass
+from test_regained_quorums import wait_until_all_pass
 
 SEEDS = range(int(os.environ.get("MILLRACE_RECOVERY_SEEDS", 0))) or [0, 2, 17]
 
@@ -45,27 +46,27 @@ def test_the_coordinators_recover(start_cluster, case, tmp_path, seed):
         names = nodes.coordinators
         plan = draw(seed, names)
         print(json.dumps(plan))
-        wait_until_all_pass(nodes, "vouched_age", 0)
+        wait_until_all_pass(nodes, "age", 0)
         if "backup" in plan["disks"].values():
             nodes.kill(*names)
             for name in names:
                 shutil.copytree(nodes.data(name), tmp_path / "backup" / name)
             nodes.start(*names)
-            wait_until_all_pass(nodes, "vouched_age", 0)
+            wait_until_all_pass(nodes, "age", 0)
         nodes.kill(*plan["lagging"])
         job = cluster.submit(case())
         rows = cluster.watch(job)
-        wait_until_all_pass(nodes, "vouched_age", 2, without=plan["lagging"])
+        wait_until_all_pass(nodes, "age", 2, without=plan["lagging"])
         nodes.kill(*names, *nodes.workers)
 
-        newest = max(record(nodes, name)["age"] for name in names)
         for name in names:
             nodes.data(name).rename(tmp_path / name)
         if plan["backups have run"]:
             for name in names:
                 nodes.put_back(name, tmp_path / "backup" / name)
             nodes.start(*names)
-            wait_until_all_pass(nodes, "age", 0, beyond=newest)
+            nodes.restore()
+            nodes.wait_for_refusal("waits to hear from")
             nodes.kill(*names)
         for name, disk in plan["disks"].items():
             if disk == "backup" and plan["backups have run"]:
@@ -87,5 +88,13 @@ def test_the_coordinators_recover(start_cluster, case, tmp_path, seed):
             nodes.kill(name)
             nodes.start(name)
             wait_until(lambda: nodes.groups(name))
+
+        def answers_after_any_advice():
+            if any(body.get("behind") for status, body in nodes.answers() if status == 503) and (
+                    source := nodes.advice()):
+                cluster.command("cluster", "restore", "--from", source)
+            return any(status == 200 for status, _ in nodes.answers())
+
+        wait_until(answers_after_any_advice)
         nodes.wait_for_all()
         assert cluster.watch(job) == rows

@@ -318,11 +318,6 @@ def test_callers_cannot_take_the_descriptors_that_the_records_need(start_cluster
         "GET", "/v1/nodes", connection=kept).getresponse().read())
 
 
-class Refused(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=Refused, reason="the sick disks cannot note the copy")
 def test_a_moved_folder_beside_two_sick_disks_stops_no_request(start_cluster, sicken, tmp_path):
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:
@@ -335,10 +330,8 @@ def test_a_moved_folder_beside_two_sick_disks_stops_no_request(start_cluster, si
         nodes.put_back(moved, nodes.data(moved).rename(tmp_path / "old"))
         nodes.start(moved)
 
-        def outcome():
+        def answers():
             with contextlib.suppress(OSError):
-                status, body = Api(cluster, moved).get("/v1/jobs")
-                return (status == 200 or "make room on it" in body["error"]) and status
+                return Api(cluster, moved).get("/v1/jobs")[0] == 200
 
-        if wait_until(outcome) != 200:
-            raise Refused
+        wait_until(answers)

@@ -132,6 +132,9 @@ def test_backups_show_nothing_before_a_worker_has_called(
             assert {status for status, _ in answers} == {503}, answers
             return any(words in body["error"] for _, body in answers)
 
+    if coordinators > 1:
+        wait_until(lambda: says("`millrace cluster restore --from coordinator-"))
+        cluster.command("cluster", "accept-loss", "--delete-saves", status=2)  # which restores
     wait_until(lambda: says(f"waits to hear from {worker['name']}"))
     start_node(cluster, worker)
     wait_until(lambda: says("older than those seen"))

@@ -16,7 +16,7 @@ import pytest
 from api import Api
 from archives import INTERRUPTED, as_if_in_place, opened
 from cluster import PORT_CLAIMS, Cluster, background, millrace, read_rows, wait_until
-from interruptions import SAFE_STEP, SURVIVORS, WEAK_STEP, finish, is_doubted, submit
+from interruptions import SAFE_STEP, SURVIVORS, WEAK_STEP, finish, submit
 from nodes import Nodes
 from test_stored_data import assert_holds
 
@@ -182,7 +182,6 @@ def start_to_be_refuted(cluster):
 def wait_until_vouched_for(cluster):
     with Nodes(cluster) as nodes:
         nodes.wait_for_all()
-        wait_until(lambda: not any(is_doubted(nodes, name) for name in nodes.coordinators))
 
 
 def assert_goes_on_from_the_older_records(cluster, folder):

@@ -393,19 +393,5 @@ TEST(Seals, AStoreWithoutThemIsGivenThemEvenIfThatIsInterrupted) {
   }
 }
 
-TEST(NewerDisks, AreThoseThatHaveSeenAllThatWasVouchedForOrAMajority) {
-  const DiskRecord survivor{.age = 500, .doubted = true, .vouched_age = 100};
-  const DiskRecord emptied{.age = 500, .doubted = true};
-  const DiskRecord newer{.age = 200, .witnessed = {{"s", 99}}};
-  const DiskRecord older{.age = 200, .witnessed = {{"s", 50}}};
-  using Names = std::vector<std::string>;
-  EXPECT_EQ(newer_disks({{"a", newer}, {"b", emptied}, {"s", survivor}}, 2), Names{"a"});
-  EXPECT_EQ(newer_disks({{"a", older}, {"b", emptied}, {"s", survivor}}, 2), Names{});
-  EXPECT_EQ(newer_disks({{"a", older}, {"b", older}, {"s", survivor}}, 2), (Names{"a", "b"}));
-  EXPECT_EQ(newer_disks({{"a", newer}, {"b", older}}, 2), Names{});
-  const DiskRecord witness{.age = 200, .witnessed = {{"a", 201}}};
-  EXPECT_EQ(newer_disks({{"a", older}, {"b", witness}, {"s", survivor}}, 2), Names{});
-}
-
 }  // namespace
 }  // namespace millrace::coordinator

@@ -39,38 +39,6 @@ TEST(Disk, SoIsOneThatIsMadeAtOnce) { expect_a_copy_to_be_known(false, 0s); }
 
 TEST(Disk, SoIsOneThatIsPutBackBesideItsStamp) { expect_a_copy_to_be_known(true, 1s); }
 
-TEST(Disk, OfTwoNewerDisksThatAreNoMajorityTheLatestPrevails) {
-  const DiskRecord lagging{.age = 50, .vouched_age = 50, .witnessed_vouched = {{"b", 10}}};
-  const DiskRecord latest{.age = 30, .vouched_age = 30, .witnessed_vouched = {{"a", 50}}};
-  EXPECT_EQ(newer_disks({{"a", lagging}, {"b", latest}, {"c", {.doubted = true}}}, 3),
-            std::vector<std::string>{"b"});
-}
-
-TEST(Disk, ABackupThatHasOnlyAgedDoesNotPrevailOverASurvivor) {
-  const DiskRecord backup{.age = 50, .witnessed = {{"b", 50}}, .witnessed_vouched = {{"b", 2}}};
-  const DiskRecord survivor{.age = 20, .doubted = true, .vouched_age = 20};
-  EXPECT_TRUE(newer_disks({{"a", backup}, {"b", survivor}}, 2).empty());
-}
-
-TEST(Disk, OneThatARestoreLeftBehindPrevailsOnlyOverOverruledDisks) {
-  for (const Index seen : {15, 500}) {
-    const DiskRecord abandoned{.age = seen, .witnessed = {{"b", seen}}};
-    DiskRecord restored{
-        .age = 50, .doubted = true, .vouched_age = 50, .restores = {{7, {"b", 10, true}}}};
-    EXPECT_TRUE(newer_disks({{"a", abandoned}, {"b", restored}}, 2).empty());
-    restored.was_overruled = true;
-    EXPECT_EQ(newer_disks({{"a", abandoned}, {"b", restored}}, 2), std::vector<std::string>{"a"});
-  }
-}
-
-TEST(Disk, NorDoesItMakeAMajorityWithASurvivorThatHasCalledAnEmptyOne) {
-  const DiskRecord abandoned{.age = 15, .witnessed = {{"b", 15}}};
-  const DiskRecord survivor{.age = 50, .vouched_age = 50, .restores = {{7, {"b", 10, true}}}};
-  const DiskRecord called{.age = 1000, .doubted = true, .restores = survivor.restores};
-  EXPECT_EQ(newer_disks({{"a", abandoned}, {"b", survivor}, {"c", called}}, 2),
-            std::vector<std::string>{"b"});
-}
-
 TEST(Disk, ACopyThatIsSetAsideIsAWholeDataFolderDespiteAnEarlierTry) {
   const TemporaryFolder folder;
   const Site site{.data_folder = folder.path()};

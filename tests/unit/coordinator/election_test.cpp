@@ -33,15 +33,6 @@ struct Elections : testing::Test {
   TestCluster cluster{3};
 };
 
-TEST_F(Elections, TheFormatIsNotRaisedWhileThatWouldLeaveNoQuorum) {
-  cluster[0].etcd.swap(kHeadKey, std::nullopt,
-                       R"({"format":2,"leader":"c0","sequence":1,"term":1})", {}, Seconds(20));
-  let_others_say(&Greeting::store_format, Index{2});
-  EXPECT_FALSE(claims_within(14));
-  let_others_say(&Greeting::store_format, kStoreFormat);
-  EXPECT_TRUE(claims_within(60));
-}
-
 TEST_F(Elections, AMemberWhoseHeadIsBehindTheOthersNeverClaims) {
   const Index sequence = TestLeader::claim(cluster[0]).sequence;
   let_others_say(&Greeting::sequence, sequence + 1);
@@ -50,7 +41,7 @@ TEST_F(Elections, AMemberWhoseHeadIsBehindTheOthersNeverClaims) {
   EXPECT_TRUE(claims_within(60));
 }
 
-// As when it has become the heir.
+// As when it has begun an epoch.
 TEST_F(Elections, ASittingLeaderConfirmsNothingAsTheOnlyMember) {
   TestNode& node = cluster[0];
   Election election(node.site, node.etcd, node.peers, node.files, node.member);

@@ -5,6 +5,7 @@
 #include "cluster/coordinator/credentials.hpp"
 #include "cluster/coordinator/page/page.hpp"
 #include "cluster/coordinator/second_opinion.hpp"
+#include "cluster/coordinator/store/advice.hpp"
 #include "cluster/protocol/local_identity.hpp"
 #include "cluster/protocol/percent_coding.hpp"
 
@@ -205,7 +206,11 @@ HttpResponse Api::answer(const IncomingRequest& request) const {
       leadership->confirm();          // a deposed leader is behind too
       user_of(request, *leadership);  // the complaint names machines
       if (request.path == "/metrics") return follower_metrics(false);
-      return behind(*complaint);
+      const auto other = other_records(peers_.view());
+      if (!other) return behind(*complaint);
+      return behind(other->are_newer
+                        ? "nothing is shown, started or deleted, because " + other->advice
+                        : fmt::format("{}. {}", *complaint, other->advice));
     }
     HttpResponse response = answer_user(request, *leadership);
     // Whatever it says, even "no such job", is shown only if no later term had begun.

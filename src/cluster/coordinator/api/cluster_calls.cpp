@@ -1,6 +1,7 @@
 #include "cluster/coordinator/api/call.hpp"
 #include "cluster/coordinator/credentials.hpp"
 #include "cluster/coordinator/descriptors.hpp"
+#include "cluster/coordinator/store/advice.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -116,6 +117,9 @@ HttpResponse accept_loss(const Call& call) {
   while (call.leadership.view(std::mem_fn(&Leader::is_gathering_marks)) &&
          !call.leadership.is_over())
     std::this_thread::sleep_for(Seconds(0.05));
+  if (const auto other = other_records(call.peers.view());
+      other && other->are_newer && body.value("delete_saves", false))
+    fail<BadInput>("nothing was done, because {}. To give them up, stop it first", other->advice);
   return response_for(call.ask("accept-loss", "", body));
 }
 

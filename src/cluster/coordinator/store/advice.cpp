@@ -69,6 +69,26 @@ std::string explain(const Decision& decision, const Assembly& view) {
   return std::string(kNoQuorum);
 }
 
+std::optional<OtherRecords> other_records(const Assembly& view) {
+  const Contender& own = view.answering.at(view.own);
+  const std::pair<const std::string, Contender>* best = nullptr;
+  for (const auto& each : view.answering)
+    if (const Contender& other = each.second;
+        other.has_records && other.progress && !other.in_quorum && !other.disk.joining &&
+        (other.progress > own.progress || other.disk.pledge != own.disk.epoch) &&
+        (best == nullptr || other.progress > best->second.progress))
+      best = &each;
+  if (best == nullptr) return std::nullopt;
+  const std::string& name = best->first;
+  if (best->second.progress > own.progress)
+    return OtherRecords{true, fmt::format("{} has newer records than the leader, and {} goes on "
+                                          "from those",
+                                          name, command_for(name))};
+  return OtherRecords{false, fmt::format("{} has records from before a restore. If they are the "
+                                         "ones that the workers have seen, {} goes on from them",
+                                         name, command_for(name + " --discard-newer"))};
+}
+
 std::optional<std::string> objection_to_restore(const Assembly& view, bool discards_newer) {
   const Contender& own = view.answering.at(view.own);
   for (const auto& [name, each] : view.answering)

@@ -191,7 +191,7 @@ bool has_etcd_data(const Site& site) { return fs::exists(etcd_folder(site) / "me
 
 LastChange progress_of_records(const Site& site, const DiskRecord& record) try {
   const LogEnd end = end_of_wal(site);
-  const LastChange known = std::max(record.progress, end.changed);
+  const LastChange known = end.changed.or_else(record.progress);
   if (known != LastChange{} || !end.has_earlier_head) return known;
   if (record.may_be_old) return {.term = end.term, .sequence = end.index};
   return {record.epoch, LastChange::kFromLog, end.term, end.index};

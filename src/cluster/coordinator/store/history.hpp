@@ -25,6 +25,9 @@ struct LastChange {
   Index term = 0;
   Index sequence = 0;
   auto operator<=>(const LastChange&) const = default;
+
+  // A head names no change until this release has made one.
+  LastChange or_else(const LastChange& other) const { return kind != 0 ? *this : other; }
 };
 
 // What an epoch began with, from the surest to the least sure.
@@ -45,7 +48,7 @@ struct DiskRecord {
   // that is younger than anybody remembers has been rolled back or emptied.
   Index age = 0;
   DiskAges witnessed;
-  LastChange progress;      // at least; etcd's log may have more
+  LastChange progress;      // for when etcd's log names none
   bool may_be_old = false;  // it is known to have been restored, and has yet to catch up
   bool joining = false;     // its etcd data, if any, is of a learner that has not caught up
   bool founding = false;    // its etcd has yet to drop the members of the last epoch

@@ -283,7 +283,7 @@ Seconds EtcdMember::tend_among_others() {
       process_&& own.disk.joining&& own.disk.epoch ==
                   view.answering.at(decision.other).disk.epoch &&
               !own.is_copy
-          ? catch_up(view, decision.other)
+          ? catch_up(decision.other)
           : join(view, decision.other);
       break;
     case Action::take:
@@ -386,8 +386,8 @@ void EtcdMember::note_advice(const Decision& decision, const Assembly& view) {
       (decision.action == Action::run && early_exits_ > 0 && !process_))
     return;
   if (decision.action == Action::propose || decision.action == Action::found) return;
-  const bool takes_part =
-      decision.action == Action::run && voting_ && decision.wait != Wait::restore;
+  const bool takes_part = decision.action == Action::run && voting_ &&
+                          (decision.wait != Wait::restore || view.answering.at(view.own).in_quorum);
   set_obstacle(takes_part ? "" : explain(decision, view));
 }
 
@@ -439,12 +439,13 @@ void EtcdMember::join(const Assembly& view, const std::string& helper) {
   }
   EtcdClient& etcd = membership_.etcd_of(helper);
   etcd.require_quorum();  // brings that member's list up to date
-  membership_.remove_predecessor(etcd);
+  if (!membership_.make_way(etcd)) return std::this_thread::sleep_for(kIdleRest);
   const std::lock_guard lock(reconciling_);
   if (!peers_.own().disk.joining) set_aside(site_);
   peers_.commit_to(after_joining(view, helper));
   std::filesystem::remove_all(etcd_folder(site_));
   if (view.answering.at(helper).is_vouched_for) thin_set_aside(site_);
+  joined_at_ = view.answering.at(helper).progress.value_or(LastChange{});
   damage_watch_.begin_again();
   rejoins_ = false;
   early_exits_ = 0;
@@ -460,14 +461,12 @@ void EtcdMember::join(const Assembly& view, const std::string& helper) {
 }
 
 // A learner serves once it has all that the helper had when it arrived.
-void EtcdMember::catch_up(const Assembly& view, const std::string& helper) {
+void EtcdMember::catch_up(const std::string& helper) {
   etcd_.require_serving();
   const std::lock_guard lock(reconciling_);
   files_.reconcile(membership_.etcd_of(helper), peers_.is_vouched_for());
   DiskRecord record = peers_.own().disk;
-  record.progress = read_head(etcd_, Seconds(kLapsedSeconds)).value_or(Head{}).changed;
-  // A head names no change until this release has made one.
-  if (record.progress == LastChange{}) record.progress = view.answering.at(helper).disk.progress;
+  record.progress = joined_at_;
   record.joining = false;
   record.address = url_of(site_.own.etcd_peer);
   peers_.store(record);

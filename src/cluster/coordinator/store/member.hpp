@@ -46,7 +46,7 @@ class EtcdMember {
   Seconds run(const Assembly& view);
   void take_part();
   void join(const Assembly& view, const std::string& helper);
-  void catch_up(const Assembly& view, const std::string& helper);
+  void catch_up(const std::string& helper);
   bool has_room_to_go_on_alone();
   void found(const Assembly& view);
   void drop_order();
@@ -66,6 +66,7 @@ class EtcdMember {
   double in_quorum_at_ = 0;
   double advised_since_ = 0;
   std::optional<LastChange> logged_;  // as read from etcd's log, unless that may have grown since
+  LastChange joined_at_;              // by its helper, as it last began to join
   bool voting_ = false;
   bool is_replaced_ = false;
   bool rejoins_ = false;  // at its next start, or if it is alone, is filled again

@@ -90,15 +90,21 @@ bool Membership::is_dropped() try {
   return false;
 }
 
-// It had another address if `cluster replace` has moved it. One that has moved always joins afresh.
-void Membership::remove_predecessor(EtcdClient& etcd) const {
-  const auto is_anothers = [&](const EtcdMemberInfo& member) {
-    return std::ranges::any_of(site_.others(), [&](const CoordinatorSettings& other) {
-      return url_of(other.etcd_peer) == member.peer_url;
-    });
-  };
-  for (const EtcdMemberInfo& member : etcd.members())
-    if (!is_anothers(member)) etcd.remove_member(member.id);
+// Its predecessor had another address if `cluster replace` has moved it. etcd takes one learner at
+// a time, so one whose coordinator is down goes too.
+bool Membership::make_way(EtcdClient& etcd) const {
+  const std::vector<CoordinatorSettings> others = site_.others();
+  bool is_free = true;
+  for (const EtcdMemberInfo& member : etcd.members()) {
+    const auto owner =
+        std::ranges::find(others, member.peer_url,
+                          [](const CoordinatorSettings& other) { return url_of(other.etcd_peer); });
+    if (owner == others.end() || (member.learner && !peers_.answering().contains(owner->name)))
+      etcd.remove_member(member.id);
+    else if (member.learner)
+      is_free = false;
+  }
+  return is_free;
 }
 
 // One that has begun an epoch after a move is still listed at its old address.

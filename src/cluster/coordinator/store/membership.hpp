@@ -18,8 +18,8 @@ class Membership {
   // Why the installed etcd must not run beside the others'.
   std::optional<std::string> reason_to_hold_back();
 
-  // Through any `etcd` that has a quorum.
-  void remove_predecessor(EtcdClient& etcd) const;
+  // Through any `etcd` that has a quorum. Returns whether this coordinator can now be added.
+  bool make_way(EtcdClient& etcd) const;
   void store_own_address(EtcdClient& etcd) const;
   // Has a helper, if there is one, list this member as a voter.
   void ask_for_vote();

@@ -144,7 +144,7 @@ Greeting Peers::own() const {
   const DiskRecord& disk = own_.disk;
   greeting.in_quorum = own_.ready && own_.is_running;
   if (greeting.in_quorum && !disk.joining)
-    greeting.progress = std::max(disk.progress, own_.changed);
+    greeting.progress = own_.changed.or_else(disk.progress);
   greeting.is_vouched_for =
       greeting.in_quorum && !own_.unvouched && !is_refuted() && own_.changed.epoch == disk.epoch;
   greeting.has_moved =

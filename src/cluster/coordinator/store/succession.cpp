@@ -82,7 +82,9 @@ class Succession {
   bool most_answer() const { return std::ssize(all_) >= majority_; }
   bool all_answer() const { return std::ssize(all_) == view_.coordinators; }
   bool is_new() const {
-    return count([](const Judged& each) { return each.disk.age > 0; }) == 0;
+    return count([](const Judged& each) {
+             return each.disk.age > 0 || (each.has_records && !each.remembers);
+           }) == 0;
   }
   Index backers_of(Index epoch) const {
     return count([&](const Judged& each) { return each.remembers && each.disk.pledge == epoch; });
@@ -144,7 +146,9 @@ class Succession {
         (!order.is_stored && count(counts) < majority_))
       return Decision{Action::withdraw};
     const bool is_proposed = order.epoch != 0 && order.epoch == own_.disk.pledge;
-    if (!is_proposed && (!most_answer() || !latest_of(view_))) return std::nullopt;
+    if (!is_proposed && !most_answer()) return std::nullopt;
+    if (!is_proposed && !latest_of(view_))
+      return own_.is_running ? std::nullopt : std::optional(once_stopped(Action::rest, own_));
     if (!is_proposed || !own_.remembers ||
         find([&](const Judged& each) { return each.disk.pledge > order.epoch; }) != nullptr)
       return once_stopped(Action::propose, own_);
@@ -317,7 +321,7 @@ DiskRecord after_ageing(const Assembly& view) {
   const Contender& own = view.answering.at(view.own);
   DiskRecord record = with_ages_witnessed(view);
   if (own.is_vouched_for || record.age == 0) ++record.age;
-  record.progress = std::max(record.progress, own.progress.value_or(LastChange{}));
+  record.progress = own.progress.value_or(record.progress);
   return record;
 }
 
