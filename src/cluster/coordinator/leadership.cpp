@@ -144,8 +144,8 @@ Seconds Leadership::commit() {
   term_.grant(std::move(pleas));
   const double began = monotonic_seconds();
   // Workers go by a term that they have been told of, even if it has changed nothing else.
-  if (batch || (pulsed_ == 0 && records_ == leader::Records::current))
-    term_.count_as_change(epoch_);
+  const bool is_change = batch || (pulsed_ == 0 && records_ == leader::Records::current);
+  term_.count_changes_in(is_change ? std::optional(epoch_) : std::nullopt);
   if (batch) {
     store_.commit(*batch);
     await_most_disks();

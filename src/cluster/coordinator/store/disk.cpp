@@ -107,6 +107,11 @@ void sync_all(const Path& folder) {
   for (const Path& each : {folder, folder.parent_path()}) sync_folder(each);
 }
 
+// etcd makes that in advance, and again at each start.
+void drop_next_log(const Path& etcd_data) {
+  for (const char* name : {"0.tmp", "1.tmp"}) fs::remove(etcd_data / "member" / "wal" / name);
+}
+
 // The oldest first.
 std::set<Path> folders_set_aside(const Site& site) {
   std::error_code absent;
@@ -126,6 +131,7 @@ void move_aside(const Site& site, const Path& etcd_data) {
     if (failed && fs::exists(file)) fs::copy_file(file, link);
   }
   sync_folder(aside / kFilesFolder);
+  drop_next_log(etcd_data);
   fs::rename(etcd_data, aside / etcd_folder(site).filename());
   for (const Path& folder : {aside, site.data_folder}) sync_folder(folder);
   spdlog::warn("this coordinator's records have been set aside in {}", aside.string());
@@ -215,6 +221,7 @@ void set_aside(const Site& site) {
 void set_copy_aside(const Site& site) {
   const Path copy = unfinished_copy(site);
   fs::remove_all(copy);
+  drop_next_log(etcd_folder(site));
   fs::copy(etcd_folder(site), copy, fs::copy_options::recursive);
   sync_all(copy);
   move_aside(site, copy);

@@ -83,7 +83,7 @@ void Term::grant(std::vector<Index> pleas) {
   granted_pleas_ = std::move(pleas);
 }
 
-void Term::count_as_change(Index epoch) {
+void Term::count_changes_in(std::optional<Index> epoch) {
   const std::lock_guard lock(mutex_);
   changes_in_ = epoch;
 }
@@ -144,7 +144,6 @@ void Term::commit(const Changes& changes, std::optional<std::uint64_t> digest) {
     require_lasting();
     const std::lock_guard lock(mutex_);
     head_ = std::move(advanced);
-    changes_in_.reset();
     lasted_at_ = commit_began_.exchange(0);
     return;
   }

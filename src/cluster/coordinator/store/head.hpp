@@ -89,8 +89,8 @@ class Term {
   // For one thread at a time. Returns once the changes are durable, or ends the term and throws
   // Unavailable. The head keeps its digest unless it is given another.
   void commit(const Changes& changes, std::optional<std::uint64_t> digest = std::nullopt);
-  // The next commit is a change that people or workers may be told of, in that epoch.
-  void count_as_change(Index epoch);
+  // While it has an epoch, its commits are changes that people or workers may be told of.
+  void count_changes_in(std::optional<Index> epoch);
   // The heads of later commits have these.
   void grant(std::vector<Index> pleas);
 

@@ -271,21 +271,16 @@ Seconds EtcdMember::tend_among_others() {
   examine_itself();
   const Assembly view = peers_.view();
   const Decision decision = decide(view);
-  const Contender& own = view.answering.at(view.own);
   note_advice(decision, view);
   switch (decision.action) {
     case Action::rest:
+      set_obstacle(explain(decision, view));
       halt();
       break;
     case Action::run:
-      return run(view);
+      return run(decision, view);
     case Action::join:
-      process_&& own.disk.joining&& own.disk.epoch ==
-                  view.answering.at(decision.other).disk.epoch &&
-              !own.is_copy
-          ? catch_up(decision.other)
-          : join(view, decision.other);
-      break;
+      return join(decision, view);
     case Action::take:
       peers_.give_order(decision.order);
       break;
@@ -300,10 +295,12 @@ Seconds EtcdMember::tend_among_others() {
       break;
     case Action::propose:
       if (!has_room_to_go_on_alone()) return Seconds(kHeldBackSeconds);
+      set_obstacle(explain(decision, view));
       peers_.propose(view,
                      next_epoch(view, static_cast<Index>(1000 * unix_seconds()), random_name()));
       break;
     case Action::pledge:
+      set_obstacle(explain(decision, view));
       drop_order();
       peers_.commit_to(after_pledge(view, view.answering.at(decision.other).disk.pledge));
       break;
@@ -381,26 +378,23 @@ void EtcdMember::note_advice(const Decision& decision, const Assembly& view) {
   if (!is_needed) advised_since_ = now;
   peers_.set(&Greeting::awaits_restore_from,
              now - advised_since_ >= kAdvisingSeconds ? decision.other : "");
-  // What etcd said as it stopped stands while it is started again and again.
-  if (decision.action == Action::withdraw ||
-      (decision.action == Action::run && early_exits_ > 0 && !process_))
-    return;
-  if (decision.action == Action::propose || decision.action == Action::found) return;
-  const bool takes_part = decision.action == Action::run && voting_ &&
-                          (decision.wait != Wait::restore || view.answering.at(view.own).in_quorum);
-  set_obstacle(takes_part ? "" : explain(decision, view));
 }
 
-Seconds EtcdMember::run(const Assembly& view) {
+bool EtcdMember::is_held_back() {
+  const auto reason = membership_.reason_to_hold_back();
+  if (reason) set_obstacle(*reason);
+  return reason.has_value();
+}
+
+Seconds EtcdMember::run(const Decision& decision, const Assembly& view) {
+  if (!process_ && is_held_back()) return Seconds(kHeldBackSeconds);
+  const Contender& own = view.answering.at(view.own);
+  const bool takes_part = voting_ && (own.in_quorum || decision.wait != Wait::restore);
+  set_obstacle(takes_part ? "" : explain(decision, view));
   if (!process_) {
-    if (const auto reason = membership_.reason_to_hold_back()) {
-      set_obstacle(*reason);
-      return Seconds(kHeldBackSeconds);
-    }
     rejoins_ = false;
-    launch(site_.settings.coordinators, view.answering.at(view.own).disk.founding
-                                            ? EtcdStart::without_others
-                                            : EtcdStart::resume_or_found);
+    launch(site_.settings.coordinators,
+           own.disk.founding ? EtcdStart::without_others : EtcdStart::resume_or_found);
     return kBusyRest;
   }
   if (!voting_) {
@@ -431,15 +425,18 @@ void EtcdMember::take_part() {
 
 // As a new member, and at first as a learner, which has no vote. The old data is set aside only
 // after the others have shown that they have a quorum without it.
-void EtcdMember::join(const Assembly& view, const std::string& helper) {
+Seconds EtcdMember::join(const Decision& decision, const Assembly& view) {
+  const Contender& own = view.answering.at(view.own);
+  const std::string& helper = decision.other;
+  if (process_ && own.disk.joining && !own.is_copy &&
+      own.disk.epoch == view.answering.at(helper).disk.epoch)
+    return catch_up(helper), kBusyRest;
+  if (is_held_back()) return Seconds(kHeldBackSeconds);
+  set_obstacle(explain(decision, view));
   halt();
-  if (const auto reason = membership_.reason_to_hold_back()) {
-    set_obstacle(*reason);
-    return std::this_thread::sleep_for(Seconds(kHeldBackSeconds));
-  }
   EtcdClient& etcd = membership_.etcd_of(helper);
   etcd.require_quorum();  // brings that member's list up to date
-  if (!membership_.make_way(etcd)) return std::this_thread::sleep_for(kIdleRest);
+  if (!membership_.make_way(etcd)) return kIdleRest;
   const std::lock_guard lock(reconciling_);
   if (!peers_.own().disk.joining) set_aside(site_);
   peers_.commit_to(after_joining(view, helper));
@@ -458,6 +455,7 @@ void EtcdMember::join(const Assembly& view, const std::string& helper) {
          .etcd_peer = Address::parse(member.peer_url.substr(member.peer_url.rfind('/') + 1))});
   }
   launch(members, EtcdStart::join);
+  return kBusyRest;
 }
 
 // A learner serves once it has all that the helper had when it arrived.

@@ -43,9 +43,10 @@ class EtcdMember {
   // Whether the others reach another process under this coordinator's name.
   bool is_replaced();
   void note_advice(const Decision& decision, const Assembly& view);
-  Seconds run(const Assembly& view);
+  bool is_held_back();
+  Seconds run(const Decision& decision, const Assembly& view);
   void take_part();
-  void join(const Assembly& view, const std::string& helper);
+  Seconds join(const Decision& decision, const Assembly& view);
   void catch_up(const std::string& helper);
   bool has_room_to_go_on_alone();
   void found(const Assembly& view);

@@ -143,8 +143,7 @@ Greeting Peers::own() const {
 
   const DiskRecord& disk = own_.disk;
   greeting.in_quorum = own_.ready && own_.is_running;
-  if (greeting.in_quorum && !disk.joining)
-    greeting.progress = own_.changed.or_else(disk.progress);
+  if (greeting.in_quorum && !disk.joining) greeting.progress = own_.changed.or_else(disk.progress);
   greeting.is_vouched_for =
       greeting.in_quorum && !own_.unvouched && !is_refuted() && own_.changed.epoch == disk.epoch;
   greeting.has_moved =
@@ -378,6 +377,7 @@ void Peers::store(DiskRecord record) {
   lock.lock();
   writing_since_.reset();
   own_.write_failure.clear();
+  if (record.epoch != own_.disk.epoch) become_unvouched();
   if (record.stamp != own_.disk.stamp) own_.is_copy = record.stamp == kStampOfACopy;
   own_.disk = std::move(record);
   std::shift_left(write_seconds_.begin(), write_seconds_.end(), 1);
