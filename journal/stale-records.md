@@ -114,3 +114,5 @@ A worker counts at any address, but only with the disk and the name that it had.
 not count, and a new cluster has nobody to wait for. One that returns like that, in the same folder of the same machine, is no
 longer awaited, unless the coordinators' folders are copies. If the workers or their disks are gone for good,
 `millrace cluster accept-loss` ends the wait. An ordinary change of leader needs no worker.
+
+Since 0.6.0 the coordinators choose no history by themselves: see [declared-restores.md](declared-restores.md).

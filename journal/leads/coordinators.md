@@ -38,7 +38,7 @@
 | A replaced coordinator and its successor may both stay out if one peer still resolves the name to the old machine | By reading, no bug. The two peers keep their quorum, and nothing tells which of the namesakes is meant. Both say so. Once the old one is stopped, only the peer that reaches the successor has a say, and it joins |
 | A leader that shares a tenth of a core with its etcd is replaced | No bug, and not run again. It could not commit for 7 s, which no other coordinator can tell from a hung disk, and no worker is lost |
 | Two backups with the third down never reach `accept-loss` | As the manual says: the third may have the newer records, so the cluster waits for it |
-| `sole-survivor` gets no quorum while a lost coordinator that comes earlier in the list stays off | The manual has all started. The voters are fixed beforehand, since too many empty ones could elect one of themselves |
+| `sole-survivor` gets no quorum while a lost coordinator that comes earlier in the list stays off | Fixed by [declared restores](../declared-restores.md): any majority will do. `test_a_sole_survivor_of_five_needs_any_two_others` |
 | A backup that is copied over a data folder keeps `dropped-keys`, so the backup's key is refused | By reading. The manual puts the copy in the folder's place, and the refusal names the key |
 | A word that a worker has deleted an archived dataset lapses after 3 s without a call. Over 1,200 workers call less often, so the words of all holders may never stand together | [Fixed](../bugs/word-of-a-deletion-lapses-between-heartbeats.md) |
 | In a rolling upgrade from 8c6f2072, a cluster that was once restored or copied leaves the first restarted coordinator out | Shown by a testing model, and left. That build was never released, and its greeting names no circle. Restarting the second makes a quorum, and nothing is lost. 0.4.0 has another protocol, so all its nodes stop for the upgrade |

@@ -375,9 +375,9 @@ void EtcdMember::note_advice(const Decision& decision, const Assembly& view) {
   const double now = monotonic_seconds();
   const bool is_needed =
       decision.wait == Wait::restore && std::ssize(view.answering) == view.coordinators;
-  if (!is_needed) advised_since_ = now;
+  advised_since_ = is_needed ? std::optional(advised_since_.value_or(now)) : std::nullopt;
   peers_.set(&Greeting::awaits_restore_from,
-             now - advised_since_ >= kAdvisingSeconds ? decision.other : "");
+             now - advised_since_.value_or(now) >= kAdvisingSeconds ? decision.other : "");
 }
 
 bool EtcdMember::is_held_back() {

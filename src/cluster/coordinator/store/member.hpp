@@ -65,7 +65,7 @@ class EtcdMember {
   double slowness_ = 1;     // for which etcd is started
   double stuck_since_ = 0;  // with no quorum, though enough coordinators answer
   double in_quorum_at_ = 0;
-  double advised_since_ = 0;
+  std::optional<double> advised_since_;
   std::optional<LastChange> logged_;  // as read from etcd's log, unless that may have grown since
   LastChange joined_at_;              // by its helper, as it last began to join
   bool voting_ = false;

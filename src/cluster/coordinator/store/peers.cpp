@@ -168,6 +168,7 @@ void Peers::set_running(bool is_running) {
   const std::lock_guard lock(mutex_);
   has_been_in_a_quorum_ |= own_.ready;
   own_.is_running = is_running;
+  own_.has_records |= is_running && !own_.disk.joining;
   own_.ready = false;
   own_.progress.reset();
 }
