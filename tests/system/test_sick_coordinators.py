@@ -102,6 +102,21 @@ def test_a_disk_that_hangs_is_named(start_cluster, sicken, case, coordinators):
         assert len(cluster.watch(cluster.submit(case()))) == 40
 
 
+def test_a_restore_does_not_wait_for_one_whose_etcd_keeps_stopping(start_cluster, sicken):
+    cluster = start_cluster(workers=1, coordinators=3)
+    cluster.command("user", "add", "ada")
+    with Nodes(cluster) as nodes:
+        survivor = cluster.nodes(leader=True)[0]["name"]
+        broken, emptied = set(nodes.coordinators) - {survivor}
+        sicken(nodes, broken, "no-etcd")
+        nodes.kill(emptied)
+        shutil.rmtree(nodes.data(emptied))
+        nodes.start(emptied)
+        wait_until(lambda: not Api(cluster, survivor).get("/v1/health")[1]["ready"])
+        cluster.command("cluster", "restore", "--from", survivor)
+        wait_until(lambda: (200, ["ada"]) in nodes.answers("/v1/users"))
+
+
 def test_slow_disks_lead_if_the_fast_one_cannot_and_otherwise_it_does(start_cluster, sicken):
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:

@@ -63,5 +63,32 @@ TEST(EtcdWal, AMemberThatGoesOnWithoutTheOthersKeepsAllThatItsLogHolds) {
   }
 }
 
+TEST(EtcdWal, NamesTheLastChangeWhateverFollowsIt) {
+  TestCluster cluster(1);
+  cluster.start_all();
+  const Site site = cluster[0].site;
+  LastChange last;
+  {
+    Term term(cluster[0].etcd, TestLeader::claim(cluster[0]), Seconds(20));
+    term.count_changes_in(7);
+    last = term.next_head().changed;
+    term.commit({{{"case", R"({"changed":{"epoch":9,"kind":2,"sequence":9,"term":9}})"}}});
+    Term later(cluster[0].etcd, TestLeader::claim(cluster[0]), Seconds(20));
+    later.commit({{{"no change", std::string(2000, 'x')}}});
+  }
+  cluster.stop(0);
+  EXPECT_EQ(last.epoch, 7);
+  EXPECT_EQ(end_of_wal(site).changed, last);
+
+  // A power cut leaves the last sectors of a record unwritten.
+  const Path file = Member(site).wal();
+  std::string torn = read_file(file);
+  const std::size_t size = torn.size();
+  torn.resize((torn.rfind(std::string(2000, 'x')) + 1000) / 512 * 512);
+  torn.resize(size);
+  write_file_durably(file, bytes_of(torn));
+  EXPECT_EQ(end_of_wal(site).changed, last);
+}
+
 }  // namespace
 }  // namespace millrace::coordinator

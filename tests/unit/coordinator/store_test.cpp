@@ -226,6 +226,7 @@ TEST(ThreeStores, AnOldDiskDoesNotVoteUntilItHasCaughtUp) {
   fs::copy(cluster.data_folder(1), backup.path(), fs::copy_options::recursive);
   const Index copied_age = Json::parse(read_file(backup.path() / "disk.json")).at("age");
   cluster.start_all();
+  cluster[1].peers.set(&Greeting::unvouched, false);  // or it would not age
   ASSERT_TRUE(eventually([&] { return cluster[2].peers.own().disk.witnessed["c1"] > copied_age; }));
   cluster.stop(2);
   TestLeader(cluster[0]).store.commit({.records = {{"acknowledged", Bytes{1}}}});

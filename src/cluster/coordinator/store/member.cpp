@@ -130,6 +130,7 @@ void EtcdMember::halt() {
 // Neither being killed, nor a full disk, nor a port that is taken says anything against its data.
 Seconds EtcdMember::note_exit(int status) {
   halt();
+  if (!site_.alone()) examine_itself();  // the others may be waiting for that
   if (const auto lack = has_etcd_data(site_) ? lack_of_room(site_) : std::nullopt) {
     set_obstacle(fmt::format(
         "this coordinator's etcd stopped, and {}. Make room without deleting its records, and "
@@ -353,10 +354,16 @@ void EtcdMember::examine_itself() {
   peers_.describe_records(
       has_records, logged_,
       rejoins_ || is_dropped || (!voting_ && early_exits_ >= kExitsBeforeJoining));
-  // Earlier releases did not store where the others look for it.
   if (process_ && has_lapsed && has_records && own.disk.address.empty() && !own.disk.joining)
-    for (const EtcdMemberInfo& member : members_known_to(site_.own.etcd_peer, certificates_))
-      if (member.name == site_.own.name) peers_.store_with(&DiskRecord::address, member.peer_url);
+    look_up_address();
+}
+
+// Earlier releases did not store where the others look for it.
+void EtcdMember::look_up_address() try {
+  for (const EtcdMemberInfo& member : members_known_to(site_.own.etcd_peer, certificates_))
+    if (member.name == site_.own.name) peers_.store_with(&DiskRecord::address, member.peer_url);
+} catch (const Unavailable&) {
+  // It is asked again.
 }
 
 // Only they can tell, for a machine may know its own name by any address. While they reach nobody,

@@ -40,6 +40,7 @@ class EtcdMember {
   Seconds tend_among_others();
   void fit_elections_to_disks();
   void examine_itself();
+  void look_up_address();
   // Whether the others reach another process under this coordinator's name.
   bool is_replaced();
   void note_advice(const Decision& decision, const Assembly& view);
