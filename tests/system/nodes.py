@@ -63,24 +63,24 @@ class Nodes(contextlib.ExitStack):
         (self.data(survivor) / "sole-survivor").touch()
         self.start(*self.coordinators, *workers)
 
-    def advice(self):
+    def advice(self, among=None):
         """The coordinator from which some message says to restore."""
-        found = re.search(r"cluster restore --from ([\w-]+)`", str(self.answers()))
+        found = re.search(r"cluster restore --from ([\w-]+)`", str(self.answers(among=among)))
         return found and found[1]
 
-    def restore(self):
+    def restore(self, among=None):
         """Does as a message says, and gives the coordinator that it names."""
-        source = wait_until(self.advice)
+        source = wait_until(lambda: self.advice(among))
         self.cluster.command("cluster", "restore", "--from", source)
         return source
 
     def declare(self, name, source):
         self.cluster.command("cluster", "restore", "--from", source, "--data", self.data(name))
 
-    def answers(self, path="/v1/jobs", token=None):
+    def answers(self, path="/v1/jobs", token=None, among=None):
         """The status and body from each coordinator that is listening."""
         found = []
-        for name in self.coordinators:
+        for name in among or self.coordinators:
             with contextlib.suppress(OSError):
                 found.append(Api(self.cluster, name, token).get(path))
         return found

@@ -243,7 +243,7 @@ def restore_all_but_the_third(nodes, case, tmp_path, stop=Nodes.kill, put_back=N
         put_back(nodes, name, tmp_path / name)
     nodes.start(*restored)
     if put_back is Nodes.put_back:
-        nodes.restore()
+        nodes.restore(pair)
     job = nodes.cluster.submit(case())
     rows = nodes.cluster.watch(job)
     return job, rows
@@ -459,7 +459,7 @@ def test_a_leader_that_was_frozen_during_a_restore_gives_no_orders_and_joins_afr
             for name in restored:
                 nodes.put_back(name, tmp_path / name)
             nodes.start(*restored)
-            nodes.restore()
+            nodes.restore(set(nodes.coordinators) - {frozen})
             job = cluster.submit(case())
             rows = cluster.watch(job)
         finally:

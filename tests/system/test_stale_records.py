@@ -4,10 +4,12 @@ import contextlib
 import json
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 
 from api import Api
+from archives import drop_from_disk_record
 from cluster import background, wait_until
 from process_groups import freeze
 
@@ -40,8 +42,9 @@ def start_node():
         yield start
 
 
+@pytest.mark.parametrize("is_snapshot", [False, True])
 def test_an_old_disk_and_a_coordinator_that_was_down_make_no_quorum(
-    start_cluster, start_node, case, tmp_path
+    start_cluster, start_node, case, tmp_path, is_snapshot
 ):
     cluster = start_cluster(workers=2, coordinators=3)
     job = cluster.submit(case(**ENDLESS))
@@ -61,6 +64,8 @@ def test_an_old_disk_and_a_coordinator_that_was_down_make_no_quorum(
             cluster.kill(node, number)
     before = saves(cluster)
     restore(tmp_path / "backup", old["data_dir"])
+    if is_snapshot:
+        drop_from_disk_record(Path(old["data_dir"], "disk.json"), "born", "stamp")
 
     def says(words):
         with contextlib.suppress(OSError):
@@ -70,7 +75,7 @@ def test_an_old_disk_and_a_coordinator_that_was_down_make_no_quorum(
 
     for node in old, absent:
         start_node(cluster, node)
-    wait_until(lambda: says("start the workers"))
+    wait_until(lambda: says("start the workers" if is_snapshot else "has a copy of a data folder"))
     for node in workers:
         start_node(cluster, node)
     wait_until(lambda: says("out of date"))
