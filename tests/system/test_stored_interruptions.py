@@ -174,9 +174,10 @@ def test_a_job_on_trial_ends_it_or_says_how(scene, tmp_path):
     assert_is_made_again_or_says_how(scene.up(), tmp_path)
 
 
-def start_to_be_refuted(cluster):
-    up = millrace("cluster", "up", "--dir", cluster.folder, status=None)
-    assert "older than those seen" in up.stdout + up.stderr
+def start_to_be_advised(cluster):
+    """Gives the coordinator from which it is told to restore."""
+    up = millrace("cluster", "up", "--dir", cluster.folder)
+    return re.search(r"restore --from ([\w-]+)`", up.stderr)[1]
 
 
 def wait_until_vouched_for(cluster):
@@ -200,7 +201,8 @@ def assert_goes_on_from_the_older_records(cluster, folder):
 @stored_as("doubted")
 def test_doubted_disks_show_nothing_until_the_loss_is_accepted(scene_of_three, tmp_path):
     cluster = scene_of_three
-    start_to_be_refuted(cluster)
+    cluster.command("cluster", "restore", "--from", start_to_be_advised(cluster))
+    wait_until(lambda: "older than those seen" in cluster.command("queue", status=1).stderr)
     cluster.command("cluster", "accept-loss", "--delete-saves")
     assert_goes_on_from_the_older_records(cluster, tmp_path)
 
@@ -211,7 +213,8 @@ def test_doubted_disks_give_way_to_newer_ones_that_are_put_back(scene_of_three, 
     for newer in (tmp_path / "newer").iterdir():
         lose_disks(cluster, [newer.name])
         newer.rename(cluster.folder / "nodes" / newer.name)
-    wait_until_vouched_for(cluster.up())
+    cluster.command("cluster", "restore", "--from", start_to_be_advised(cluster))
+    wait_until_vouched_for(cluster)
     assert_exports(cluster, "1", tmp_path, without=["snapshots"])
     assert_exports(cluster, "2", tmp_path)
     assert_goes_on(cluster, "2")
@@ -225,6 +228,7 @@ def test_a_doubted_disk_learns_that_its_loss_was_accepted(scene_of_three, tmp_pa
             stack.enter_context(background(
                 name.partition("-")[0], "--data", cluster.folder / "nodes" / name, "--name", name,
                 "--cluster", cluster.folder, stderr=subprocess.DEVNULL))
+        cluster.command("cluster", "restore", "--from", "coordinator-2")
         wait_until(lambda: cluster.command("status", 1, status=None).returncode == 0)
     assert_goes_on_from_the_older_records(cluster.up(), tmp_path)
 
