@@ -500,3 +500,13 @@ def test_records_that_lack_only_changes_of_users_are_known_to_be_old(start_clust
         nodes.put_back(lone, tmp_path / "snapshot")
         nodes.start(lone)
         nodes.wait_for_refusal("older than those seen")
+
+
+def test_a_local_cluster_that_is_put_back_whole_needs_no_command(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=1, coordinators=3)
+    job = cluster.submit(case())
+    rows = cluster.watch(job)
+    cluster.down()
+    shutil.copytree(cluster.folder.rename(tmp_path / "backup"), cluster.folder)
+    assert "The cluster is up" in millrace("cluster", "up", "--dir", cluster.folder).stdout
+    assert cluster.watch(job) == rows
