@@ -82,6 +82,13 @@ class ModelledCoordinators {
     require(false, "they never come to rest");
   }
 
+  // As a file in its data folder does, whatever the messages say.
+  void declare(int index) {
+    tell("declare", index);
+    nodes_[index].order = EpochOrder{.is_stored = true};
+    ++commands_;
+  }
+
   // As the message of the first that asks for a restore says. Returns whether one does.
   bool follow_advice() {
     for (const Node& node : nodes_) {

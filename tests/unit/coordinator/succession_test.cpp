@@ -70,6 +70,16 @@ TEST(Succession, ARecoveryMayBeCutShortAtAnyStepByTheStopOfAny) {
   }
 }
 
+TEST(Succession, AnOrderToTheWrongDiskOrToSeveralLosesNothing) {
+  for (int code = 0; code < 1000; ++code) {
+    for (const auto& ordered : {std::vector{0}, {1}, {0, 2}}) {
+      ModelledCoordinators all = stopped_with(code);
+      for (const int index : ordered) all.declare(index);
+      all.recover();
+    }
+  }
+}
+
 TEST(Succession, NoCommandIsNeededWhileMostDisksAreKeptWhereverTheyHaveMoved) {
   for (int code = 0; code < 1000; ++code) {
     int kept = 0, moved = 0;
