@@ -58,11 +58,12 @@ waiting for the third, and cuts three kinds of recovery short at each of 30 step
   its etcd for ever, because stopping made its partner's last change unknown.
 - Real processes found that a learner answers no read of the head, and that one stale greeting, after a wait of two seconds, passed for advice that had stood for a second.
   `cluster up` then gave up on a new cluster.
+- A coordinator whose etcd still seemed to have a quorum told clients to give up with "choosing a leader". The answer now carries the advice itself.
 - Three checks were removed in turn. The model missed the one against losing a later change, since it only followed the messages. It now also gives orders to the wrong disks.
 
 ## The price, and what is left
 
-- The code is no smaller, though that was the aim. `coordinator/store` had 4,976 lines and has about 5,030. The decisions take 330 of them, but reading the log, the messages,
+- The code is no smaller, though that was the aim. `coordinator/store` had 4,976 lines and has about 5,060. The decisions take 330 of them, but reading the log, the messages,
   the declaration and the conversion of old folders take what forks, doubts, circles, verdicts and moves gave back.
 - A restore, or copying most data folders, takes one more command. So does `chown -R` on stopped folders, which moves the stamp's ctime.
 - A sole survivor always needs room for a copy of its database. Before, empty members could take the lost ones' places and vote for it.

@@ -186,7 +186,7 @@ HttpResponse Api::answer(const IncomingRequest& request) const {
   const auto leadership = election_.leadership();
   if (!leadership && request.path == "/metrics") return metrics_of_follower(request);
   if (!peers_.own().awaits_restore_from.empty()) {
-    if (!request.path.starts_with(kAcceptLossPath)) return behind(election_.excuse());
+    if (!request.path.starts_with(kAcceptLossPath)) return behind(peers_.own().advice);
     if (is_administrator(request)) restores_.follow_advice();
   }
   if (const auto leader = leadership ? std::nullopt : election_.other_leader();
@@ -230,7 +230,7 @@ HttpResponse Api::restore(const IncomingRequest& request) const {
   if (!is_administrator(request)) throw HttpError(403, "only the administrator may restore");
   const Restores::Outcome outcome = restores_.ask(request);
   if (outcome == Restores::Outcome::done) return json_response(Json::object());
-  if (outcome == Restores::Outcome::declined) return behind(election_.excuse());
+  if (outcome == Restores::Outcome::declined) return behind(peers_.own().advice);
   return unavailable(election_.excuse(), true);
 }
 

@@ -383,6 +383,7 @@ void EtcdMember::note_advice(const Decision& decision, const Assembly& view) {
   const bool is_needed =
       decision.wait == Wait::restore && std::ssize(view.answering) == view.coordinators;
   advised_since_ = is_needed ? std::optional(advised_since_.value_or(now)) : std::nullopt;
+  if (is_needed) peers_.set(&Greeting::advice, explain(decision, view));
   peers_.set(&Greeting::awaits_restore_from,
              now - advised_since_.value_or(now) >= kAdvisingSeconds ? decision.other : "");
 }

@@ -55,6 +55,7 @@ struct Greeting : Contender {
   LastChange changed;                  // as its head says, while it is ready
   // Every coordinator answers, and only a restore from that one can give them a quorum.
   std::string awaits_restore_from;
+  std::string advice;  // that last said so
   // The events for which it is calling the hook, and has last done so.
   std::string announcing;
   std::string announced;
