@@ -46,11 +46,14 @@ def files_in(folder):
 
 
 def at_read(number, action):
-    """A hook that does `action` before that read, and lists the reads in its `reads`."""
+    """A hook that does `action` before that read, and counts the reads in its `reads`.
+
+    A part of p is made from two arrays, which count as one read.
+    """
     numbers = itertools.count()
 
     def hook(path, forward):
-        if path == READ:
+        if path == READ and json.loads(forward.args[2])["array"] != "p_before":
             hook.reads += 1
             if next(numbers) == number:
                 action()
