@@ -3,7 +3,7 @@
 #include "leader/machine_model.hpp"
 #include "saving/copy.hpp"
 #include "saving/floor.hpp"
-#include "saving/placement.hpp"
+#include "saving/rebuilding.hpp"
 #include "stepping/step_work.hpp"
 
 namespace millrace::model {
@@ -74,6 +74,11 @@ bool Machines::take_room(Machine& machine, const CopyId& copy, Index shard_bytes
   if (bytes > room + floor.held) return refused_saves += purpose == WriteClass::save ? 1 : 0, false;
   if (bytes > room) floor.held = std::max<Index>(floor.held - bytes, 0);
   return true;
+}
+
+void Machines::vanish(Machine& machine) {
+  stop(machine);
+  machine.has_vanished = true;
 }
 
 bool Machines::read(const Machine& reader, const DatasetId& id, const ShardRecord& shard,
@@ -196,6 +201,11 @@ ProtectResult Machines::protect(Machine& owner, const ProtectTask& task) {
 void Machines::tend(Machine& machine) {
   for (auto& [id, repair] : machine.repairs) {
     if (repair.second) continue;
+    const auto has_vanished = [&](const NodeName& name) { return all.at(name).has_vanished; };
+    if (std::ranges::any_of(nodes_of(repair.first.record.placement), has_vanished) &&
+        machine.repairs_give_up_at.try_emplace(id, now_ + kHolderTimeoutSeconds).first->second >
+            now_)
+      continue;
     repair.second = protect(machine, repair.first);
     machine.has_news = true;
   }

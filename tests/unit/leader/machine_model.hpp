@@ -70,6 +70,7 @@ struct Machine {
   WorkerInfo info;
   std::set<CopyId> disk;
   bool up = true;
+  bool has_vanished = false;  // so a call to it is not even refused
   double speed = 1;
   bool has_slow_memory = false;  // so an idle machine's probe does not show its speed
   double sending_seconds = 0;
@@ -111,6 +112,7 @@ struct Machine {
   bool hurries = false;
   std::list<Solver> solvers;
   std::map<Index, std::pair<ProtectTask, std::optional<ProtectResult>>> repairs;
+  std::map<Index, double> repairs_give_up_at;  // on holders that have vanished
   std::vector<DatasetId> to_list;
   Index last_deletion = 0;  // these losses count down, so that tests can number their own
   std::vector<LostCopy> losses;
@@ -146,6 +148,7 @@ class Machines {
 
   Machine& add(const std::string& rack = "");
   void stop(Machine& machine);
+  void vanish(Machine& machine);  // for good
   void start(Machine& machine);
   void wipe(Machine& machine);
   // Its worker goes on, but can neither read nor write.

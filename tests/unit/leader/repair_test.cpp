@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/repair.hpp"
 #include "cluster/leader/data/verdicts.hpp"
+#include "cluster/leader/machines/health.hpp"
 #include "leader/world.hpp"
 
 namespace millrace::model {
@@ -138,6 +140,52 @@ TEST(Repair, AWorkerThatKeepsRestartingHoldsUpNoOther) {
     }
     EXPECT_FALSE(copy_on(run.manifest().shards[0].placement, lost)) << is_owner;
   }
+}
+
+// The most workers that such losses cost a save which survived six.
+Index cost_of_silent_losses(Finished& run, double gap) {
+  Index least = 6;
+  for (Index loss = 0; loss < 10; ++loss) {
+    run.world.machines.vanish(run.world.machine(5 * loss % 24));
+    run.world.machines.add();
+    for (const double end = run.world.now + gap; run.world.now < end; run.world.run_for(0.5))
+      least = std::min(least, run.protection().workers);
+  }
+  return 6 - least;
+}
+
+TEST(Repair, SilentLossesFifteenSecondsApartCostAtMostTwoWorkers) {
+  for (const double gap : {13.0, 14.5, 15.0, 15.25, 17.5, 20.0, 21.0, 22.0, 23.0}) {
+    Finished run(24, 8);
+    EXPECT_LE(cost_of_silent_losses(run, gap), 2) << gap;
+  }
+}
+
+TEST(Repair, ALongOneOutlastsTheHoldersThatVanishMeanwhile) {
+  leader::Cluster cluster;
+  std::vector<NodeName> names;
+  for (Index number = 0; number < 24; ++number)
+    leader::greet(cluster, {.name = names.emplace_back(std::to_string(number)),
+                            .disk_bytes = Index{1} << 40});
+  leader::update_storage(cluster);
+  const DatasetId id{"1"};
+  const Placement placement = place_shards(names, cluster.storage).front();
+  leader::adopt(cluster, {{id, {}, {{.bytes = 1 << 30, .placement = placement}}}});
+  leader::Repairer repairer(cluster);
+  std::set<NodeName> gone;
+  std::set<Index> repairs;
+  for (Index second = 0; second < 90; ++second) {
+    if (second % 15 == 0) gone.insert(placement.holders[second / 15]);
+    cluster.now = static_cast<double>(second);
+    for (auto& [name, worker] : cluster.workers)
+      if (!gone.contains(name)) worker.heard_at = cluster.now;
+    leader::find_silent_workers(cluster);
+    leader::update_storage(cluster);
+    repairer.on_tick();
+    for (const auto& [number, repair] : cluster.workers.at(placement.owner).repairs)
+      if (!repair.task.only_checks) repairs.insert(number);
+  }
+  EXPECT_EQ(repairs.size(), 1);
 }
 
 TEST(Repair, ASmallClusterGoesOnRebuildingAndCheckingAfterALoss) {

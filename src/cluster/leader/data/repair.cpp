@@ -8,6 +8,7 @@
 #include "cluster/leader/data/verdicts.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "saving/copy.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -41,6 +42,11 @@ auto is_up_in(const Cluster& cluster) {
   };
 }
 
+// It may have vanished, and a task that called it would wait. Its copies still count.
+bool is_overdue(const Cluster& cluster, const Worker& worker) {
+  return worker.up() && !is_responsive(cluster, worker);
+}
+
 // Damaged copies may give every chunk between them, but a disk that has no files gives none.
 bool is_worth_reading(const Cluster& cluster, const Dataset& dataset, const ShardRecord& shard) {
   return is_readable(shard.placement, [&](const NodeName& node) {
@@ -65,6 +71,7 @@ void look_again(Dataset& dataset, double at) {
 
 void Repairer::on_tick() {
   const bool changed = update_nodes();
+  watch_heartbeats();
   const bool holds_back = work_left_ < 0 && cluster_.now - cluster_.arrived_at < kHeartbeatSeconds;
   work_left_ =
       std::min<Index>(work_left_, 0) + kWorkEachTick / (holds_back ? kSlowerWhileArriving : 1);
@@ -130,6 +137,18 @@ bool Repairer::update_nodes() {
   even_ = best_protection(staying, size_of(cluster_));
   aims_.clear();
   return true;
+}
+
+// Repairs pass over a worker as soon as it is overdue, and use it as soon as it is heard again.
+void Repairer::watch_heartbeats() {
+  if (cluster_.now < overdue_due_) return;
+  overdue_due_ = cluster_.now + kFollowUpSeconds;
+  std::vector<NodeName> overdue;
+  for (const auto& [name, worker] : cluster_.workers)
+    if (is_overdue(cluster_, worker)) overdue.push_back(name);
+  if (std::exchange(overdue_, overdue) == overdue) return;
+  for (auto& [id, dataset] : cluster_.datasets)
+    if (!dataset.care.empty()) dataset.inspect_at = cluster_.now;
 }
 
 void Repairer::update_room() {
@@ -232,16 +251,21 @@ void Repairer::inspect(Dataset& dataset) {
   if (!dataset.repairs.empty()) look_again(dataset, cluster_.now + kRepairRetrySeconds);
 }
 
-// Cancels the shard's repair if it would wait for a worker in vain, or write to a drained one.
+// Cancels the shard's repair if it would wait for a worker in vain, or write to a drained one. A
+// large one outlasts those that fall silent after it has called them, or it might never end.
 bool Repairer::can_go_on(Dataset& dataset, Rank rank) const {
   const auto& [name, id] = dataset.repairs.at(rank);
   const Worker& runner = cluster_.workers.at(name);
   const ProtectTask& task = runner.repairs.at(id).task;
   const Placement& present = find_shard(dataset.next.manifest, rank)->placement;
+  const double called_by = task.record.bytes > kLargestLightShard
+                               ? dataset.care[rank].began + heartbeat_seconds(cluster_)
+                               : kNever;
   const auto is_of_use = [&](const NodeName& node) {
-    const Site* const site = find(sites_, node);
-    return site != nullptr && may_call(cluster_, runner, cluster_.workers.at(node)) &&
-           (!site->is_leaving || task.only_checks ||
+    const Worker* const worker = find(cluster_.workers, node);
+    return worker != nullptr && may_call(cluster_, runner, *worker) &&
+           (is_responsive(cluster_, *worker) || worker->heard_at > called_by) &&
+           (!worker->record.drained || task.only_checks ||
             copy_on(present, node) == copy_on(task.record.placement, node));
   };
   if (runner.up() && std::ranges::all_of(nodes_of(task.record.placement), is_of_use)) return true;
@@ -262,7 +286,7 @@ bool Repairer::rebuild(Dataset& dataset, const ShardRecord& shard, const Holding
   const auto is_fit = [&](const NodeName& name) {
     const Worker& worker = cluster_.workers.at(name);
     return !avoided.contains(name) && !is_silent(cluster_, worker) &&
-           (worker.up() || !is_repeat_offender(cluster_, worker));
+           !is_overdue(cluster_, worker) && (worker.up() || !is_repeat_offender(cluster_, worker));
   };
   const auto has_room = [&](const NodeName& name) { return !is_full(cluster_.workers.at(name)); };
   const auto can_own = [&](const NodeName& name) {
@@ -270,7 +294,8 @@ bool Repairer::rebuild(Dataset& dataset, const ShardRecord& shard, const Holding
   };
   const auto may_hear = [&](const NodeName& owner, const NodeName& holder) {
     const Worker& worker = cluster_.workers.at(holder);
-    return !is_silent(cluster_, worker) && may_call(cluster_, cluster_.workers.at(owner), worker);
+    return !is_silent(cluster_, worker) && !is_overdue(cluster_, worker) &&
+           may_call(cluster_, cluster_.workers.at(owner), worker);
   };
   const auto can_send = [&](const NodeName& owner, const NodeName& holder) {
     return is_fit(holder) && has_room(holder) && may_hear(owner, holder);
@@ -324,10 +349,12 @@ bool Repairer::check(Dataset& dataset, const ShardRecord& shard, const Placement
   const std::set<NodeName>& avoided = dataset.care[shard.rank].avoided;
   for (const NodeName& name : wanted) {
     const Worker& node = cluster_.workers.at(name);
+    if (is_overdue(cluster_, node)) continue;
     const auto can_run = [&](const NodeName& candidate) {
       const Worker* const runner = find(cluster_.workers, candidate);
-      return runner != nullptr && runner->up() && !avoided.contains(candidate) &&
-             !is_silent(cluster_, *runner) && may_call(cluster_, *runner, node) &&
+      return runner != nullptr && is_responsive(cluster_, *runner) &&
+             !avoided.contains(candidate) && !is_silent(cluster_, *runner) &&
+             may_call(cluster_, *runner, node) &&
              (!runner->record.drained || copy_on(placement, candidate));
     };
     NodeName chosen = can_run(placement.owner) ? placement.owner : NodeName();
@@ -342,7 +369,9 @@ bool Repairer::check(Dataset& dataset, const ShardRecord& shard, const Placement
     Worker& runner = cluster_.workers.at(chosen);
     ProtectTask task{dataset.next.manifest.id, shard, placement, {}, true};
     task.record.placement = only_where(placement, [&](const NodeName& other) {
-      return is_up_in(cluster_)(other) && may_call(cluster_, runner, cluster_.workers.at(other));
+      const Worker* const worker = find(cluster_.workers, other);
+      return worker != nullptr && is_responsive(cluster_, *worker) &&
+             may_call(cluster_, runner, *worker);
     });
     begin(runner, dataset, std::move(task), placement);
     return true;
@@ -361,6 +390,7 @@ void Repairer::begin(Worker& runner, Dataset& dataset, ProtectTask task, const P
   add_addresses(cluster_, task.record.placement, task.directory);
   ShardCare& care = dataset.care[task.record.rank];
   care.planned = planned;
+  care.began = cluster_.now;
   care.questioned.clear();
   const Index id = ++cluster_.serial;
   dataset.repairs[task.record.rank] = {runner.name(), id};

@@ -23,6 +23,7 @@ class Repairer {
   };
 
   bool update_nodes();
+  void watch_heartbeats();
   void update_room();
   // For the data of a job that has had so many racks.
   Aim aim_for(Index had);
@@ -45,6 +46,8 @@ class Repairer {
   Index work_left_ = 0;
   std::map<NodeName, std::string> racks_;  // of every worker that it has known
   std::vector<NodeName> away_;             // down or drained
+  std::vector<NodeName> overdue_;
+  double overdue_due_ = 0;
   std::vector<StorageNode> up_;
   Sites sites_;  // up, or only just lost
   std::vector<NodeName> targets_;
