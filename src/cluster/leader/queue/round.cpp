@@ -285,8 +285,9 @@ void Round::start(Job& job, const Crew& crew, std::span<Job* const> ahead) {
   // Until it has been back in the queue, it has its workers by the same right as before.
   const bool goes_on = job.next.attempt && !job.life().is(Phase::queued);
   for (const auto& [id, other] : cluster.jobs) {
-    if (&other == &job || !other.life().is_active()) continue;
+    if (&other == &job || other.life().ended()) continue;
     if (goes_on && has_passed(job, other)) passed[id] = other.progress().ticket.number;
+    if (!other.life().is_active()) continue;
     const bool borrows = !is_displaced(job) && !has_borrowed(other, job) &&
                          std::ranges::count_if(other.spares, is_left) < spares_of(other);
     if (borrows || (goes_on && has_borrowed(job, other))) lenders.insert(id);
