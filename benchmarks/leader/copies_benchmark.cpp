@@ -14,11 +14,12 @@ namespace {
 constexpr Index kWorkers = 10'000;
 constexpr Index kDatasets = 4;
 
-DatasetRecord populate(Cluster& cluster) {
+DatasetRecord populate(Cluster& cluster, Index rack_size = 20) {
   std::vector<NodeName> names;
   for (Index number = 0; number < kWorkers; ++number)
     greet(cluster, {.name = names.emplace_back(fmt::format("node{}", number)),
-                    .rack = fmt::format("rack{}", number / 20)});
+                    .rack = fmt::format("rack{}", number / rack_size),
+                    .disk_bytes = Index{1} << 40});
   update_storage(cluster);
   DatasetRecord record;
   for (const Placement& placement : place_shards(names, cluster.storage)) {
@@ -40,6 +41,7 @@ double heap_bytes() {
 void pass(Cluster& cluster, Repairer& repairer, double seconds) {
   for (const double end = cluster.now + seconds; cluster.now < end;) {
     cluster.date = cluster.now += 0.1;
+    for (auto& [name, worker] : cluster.workers) worker.heard_at = cluster.now;
     repairer.on_tick();
     for (const NodeName& name : std::exchange(cluster.to_order, {})) {
       Worker& worker = cluster.workers.at(name);
@@ -88,7 +90,41 @@ void measure_all() {
   });
 }
 
+// From the end of the wait until the last shard of one save has its task. No task ends meanwhile.
+void measure_loss_of_a_rack(Index size) {
+  Cluster cluster;
+  DatasetRecord record = populate(cluster, size);
+  record.manifest.id = {"1", Attempt(1), Step(1)};
+  for (ShardRecord& shard : record.manifest.shards) shard.bytes = 1'000'000;
+  adopt(cluster, std::move(record));
+  Repairer repairer(cluster);
+  pass(cluster, repairer, 1);
+  for (Index number = 0; number < size; ++number)
+    mark_down(cluster, cluster.workers.at(fmt::format("node{}", number)), "it crashed");
+  update_storage(cluster);
+  pass(cluster, repairer, 9.85);
+  const Dataset& dataset = cluster.datasets.begin()->second;
+  const auto is_hit = [&](const ShardRecord& shard) {
+    return std::ranges::any_of(nodes_of(shard.placement),
+                               [&](auto& node) { return cluster.workers.at(node).record.down; });
+  };
+  const Index hit = std::ranges::count_if(dataset.next.manifest.shards, is_hit);
+  Index ticks = 0;
+  measure(fmt::format("planning for a rack of {}", size), [&] {
+    for (; std::ssize(dataset.repairs) < hit && ticks < 1000; ++ticks) {
+      cluster.now += 0.1;
+      for (auto& [name, worker] : cluster.workers) worker.heard_at = cluster.now;
+      repairer.on_tick();
+    }
+  });
+  fmt::print("  {} shards have tasks after {} ticks\n", dataset.repairs.size(), ticks);
+}
+
 }  // namespace
 }  // namespace millrace::leader
 
-int main() { millrace::leader::measure_all(); }
+int main() {
+  millrace::leader::measure_all();
+  for (const millrace::Index size : {20, 40, 400, 2000})
+    millrace::leader::measure_loss_of_a_rack(size);
+}

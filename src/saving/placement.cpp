@@ -3,7 +3,6 @@
 #include "saving/placement.hpp"
 
 #include <algorithm>
-#include <limits>
 #include <map>
 #include <numeric>
 #include <unordered_map>
@@ -53,6 +52,30 @@ class Census {
   }
   Index rack_of(Index node) const { return rack_of_[node]; }
   Index rack_size(Index rack) const { return rack_sizes_[rack]; }
+
+  // A shard survives r racks if its owner's and any r - 1 others hold at most its parity count. So
+  // each other rack may have an equal part of that, and the remainder gives some of them one more.
+  // The owner's rack is taken to be the largest. Whole copies are too large for the wide parity.
+  Index most_data_fragments(Index parity, Index survived) const {
+    if (size() == 0) return 0;
+    const auto owners = std::ranges::max_element(rack_sizes_);
+    Index fragments = size() - 1;
+    if (survived == 1) fragments = std::min(fragments, size() - *owners + parity);
+    if (survived > 1) {
+      const Index part = parity / (survived - 1);
+      Index larger = 0;
+      fragments = 0;
+      for (const Index& rack_size : rack_sizes_) {
+        if (&rack_size == &*owners) continue;
+        fragments += std::min(rack_size, part);
+        larger += rack_size > part ? 1 : 0;
+      }
+      fragments += std::min(larger, parity % (survived - 1));
+    }
+    const Index data = fragments - parity;
+    if (parity == kNarrowCode.parity) return std::min(data, kNarrowCode.data);
+    return data >= kWideCode.data ? kWideCode.data : data > 1 ? data : 0;
+  }
 
   // Calls `visit` with each place in `nodes`, and how many nodes up to there are in its rack.
   void count_by_rack(std::span<const Index> nodes, const auto& visit) const {
@@ -135,6 +158,7 @@ class HolderChoice {
       holders_.erase(holders_.begin() + last_of_fullest_rack(holders_));
   }
 
+  Index parity() const { return parity_; }
   Index data_fragments() const { return count_ == 0 ? 0 : std::max<Index>(count_ - parity_, 1); }
   const std::vector<Index>& holders() const { return holders_; }
 
@@ -144,25 +168,27 @@ class HolderChoice {
     return racks_to_lose(census_, outside, std::ssize(outside) - data_fragments()) >= racks;
   }
 
-  // Takes so many shards' worth from each node's room, in this one's places.
-  void charge(std::vector<double>& room, double shards) const {
-    if (owner_ != kAbsent) room[owner_] -= shards;
-    for (const Index node : holders_) room[node] -= shards / static_cast<double>(data_fragments());
+  // Takes its fragments from the nodes' room.
+  void charge(std::vector<double>& room) const {
+    for (const Index node : holders_) room[node] -= 1 / static_cast<double>(data_fragments());
   }
 
-  // Chooses again, with fewer fragments if it must. It is of no use if that fails.
-  bool stretch(Index racks, std::vector<double>& room) {
-    charge(room, -1);
-    bool is_done = spread_for(racks, room, std::vector(holders_));
-    // Whole copies are too large for the wide code's parity.
-    const Index fewest = parity_ == kNarrowCode.parity ? 1 : 2;
-    for (Index data = std::min(data_fragments() - 1, kWidenedCode.data); !is_done && data >= fewest;
-         --data) {
-      count_for({data, parity_});
-      is_done = spread_for(racks, room, {});
-    }
-    charge(room, 1);
-    return is_done;
+  // Chooses again, as Census::most_data_fragments reckons, among the nodes that have room. It is of
+  // no use if that fails.
+  bool stretch(Code code, Index racks, std::vector<double>& room) {
+    count_ = code.fragments();
+    parity_ = code.parity;
+    mates_ = 0;
+    const Index part = parity_ / (racks - 1);
+    Index with_one_more = parity_ % (racks - 1);
+    std::vector<Index> in_rack(census_.racks());
+    take(count_, [&](Index node) {
+      if (room[node] * static_cast<double>(code.data) < 1) return false;
+      const Index before = in_rack[census_.rack_of(node)]++;
+      return before < part || (before == part && with_one_more-- > 0);
+    });
+    charge(room);
+    return std::ssize(holders_) == count_;
   }
 
  private:
@@ -170,31 +196,12 @@ class HolderChoice {
 
   void take(Index wanted, const auto& suits) {
     holders_.clear();
-    Index looks = kMostLopsided * wanted;
-    for (Index turn = 0, mates = 0;
-         turn < std::ssize(ring_) && std::ssize(holders_) < wanted && looks > 0; ++turn) {
+    for (Index turn = 0, mates = 0; turn < std::ssize(ring_) && std::ssize(holders_) < wanted;
+         ++turn) {
       const Index node = ring_[(start_ + turn) % std::ssize(ring_)];
       if (node == owner_ || (census_.rack_of(node) == rack_ && mates++ >= mates_)) continue;
-      --looks;
       if (suits(node)) holders_.push_back(node);
     }
-  }
-
-  // The fragments that it can do without are shared among the racks that may go with the owner's.
-  // Those nodes that would hold a fragment `anyway` need no room for it.
-  bool spread_for(Index racks, const std::vector<double>& room, const std::vector<Index>& anyway) {
-    const Index most = (parity_ - mates_) / (racks - 1);
-    Index with_one_more = (parity_ - mates_) % (racks - 1);
-    std::map<Index, Index> in_rack;
-    take(count_, [&](Index node) {
-      if (room[node] * static_cast<double>(data_fragments()) < 1 &&
-          std::ranges::count(anyway, node) == 0)
-        return false;
-      const Index rack = census_.rack_of(node);
-      const Index before = in_rack[rack]++;
-      return rack == rack_ || before < most || (before == most && with_one_more-- > 0);
-    });
-    return std::ssize(holders_) == count_ && survives(racks);
   }
 
   void count_for(Code code) {
@@ -231,16 +238,28 @@ class HolderChoice {
   std::vector<Index> holders_;
 };
 
-// All or none, since a dataset is only as safe as its weakest shard.
-void stretch_all(const Census& census, const Stretch& stretch, std::vector<HolderChoice>& choices) {
+// All or none, since a dataset is only as safe as its weakest shard. Nor does any node take so many
+// times its share that its link would stop the save.
+void stretch_all(const Census& census, const Stretch& stretch, std::span<const NodeName> owners,
+                 std::vector<HolderChoice>& choices) {
   const auto will_do = [&](const HolderChoice& choice) { return choice.survives(stretch.racks); };
   if (stretch.racks <= 1 || std::ranges::all_of(choices, will_do)) return;
+  const Index parity = std::ranges::max_element(choices, {}, &HolderChoice::parity)->parity();
+  Code code{census.most_data_fragments(parity, stretch.racks), parity};
+  if (code.data < kWideCode.data) code.data = std::min(code.data, kWidenedCode.data);
+  if (code.data < 1) return;
+  const auto most =
+      static_cast<double>(2 * kMostLopsided * (1 + std::ssize(owners) / census.size()));
   std::vector<double> room(census.size());
-  for (Index node = 0; node < census.size(); ++node) room[node] = stretch.room(census.name(node));
-  for (const HolderChoice& choice : choices) choice.charge(room, 1);
+  for (Index node = 0; node < census.size(); ++node)
+    room[node] = std::min(stretch.room(census.name(node)), most);
+  for (const NodeName& name : owners)
+    if (const Index owner = census.find(name); owner != kAbsent) --room[owner];
+  for (const HolderChoice& choice : choices)
+    if (will_do(choice)) choice.charge(room);
   std::vector<HolderChoice> stretched = choices;
   for (HolderChoice& choice : stretched)
-    if (!will_do(choice) && !choice.stretch(stretch.racks, room)) return;
+    if (!will_do(choice) && !choice.stretch(code, stretch.racks, room)) return;
   choices.swap(stretched);
 }
 
@@ -286,7 +305,7 @@ std::vector<Placement> place_shards(std::span<const NodeName> owners,
       choices.emplace_back(census, ring, place_in_ring[owner], owner, census.rack_of(owner),
                            is_lean);
   }
-  stretch_all(census, stretch, choices);
+  stretch_all(census, stretch, owners, choices);
 
   std::vector<Interned<NodeName>> names(nodes.size());  // of those that have been chosen
   std::vector<Interned<NodeName>> holders;
@@ -370,26 +389,21 @@ Protection protection_of(std::span<const Placement> placements,
 }
 
 // It places a shard for every node, and each save asks about the same nodes, so answers are kept.
-Index racks_for_any_owner(std::span<const StorageNode> nodes, Index cluster_size, Index most,
-                          const std::vector<NodeName>& cramped) {
+Index racks_for_any_owner(std::span<const StorageNode> nodes, Index cluster_size) {
   constexpr std::size_t kMostAnswers = 16;
-  std::tuple question(cluster_size, most, std::vector(nodes.begin(), nodes.end()), cramped);
+  std::pair question(cluster_size, std::vector(nodes.begin(), nodes.end()));
   thread_local std::map<decltype(question), Index> answers;
   if (const auto known = answers.find(question); known != answers.end()) return known->second;
   if (answers.size() == kMostAnswers) answers.clear();
   std::vector<NodeName> owners(nodes.size());
   std::ranges::transform(nodes, owners.begin(), &StorageNode::name);
-  const auto room = [&](const NodeName& node) {
-    return std::ranges::binary_search(cramped, node) ? 0 : std::numeric_limits<double>::infinity();
-  };
-  const auto racks_with = [&](Index wanted) {
-    return protection_of(place_shards(owners, nodes, {}, cluster_size, {wanted, room}), nodes)
-        .racks;
-  };
-  Index racks = racks_with(most);
-  while (--most > racks) racks = racks_with(most);
-  answers.emplace(std::move(question), racks);
-  return racks;
+  const Index racks = protection_of(place_shards(owners, nodes, {}, cluster_size), nodes).racks;
+  return answers[std::move(question)] = racks;
+}
+
+Index most_data_fragments(std::span<const StorageNode> nodes, const Protection& goal) {
+  const Code code = goal.workers > kFullProtection.workers ? kWideCode : kNarrowCode;
+  return Census(nodes).most_data_fragments(code.parity, goal.racks);
 }
 
 }  // namespace millrace::inline saving

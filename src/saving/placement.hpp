@@ -42,7 +42,7 @@ struct Stretch {
 // One placement for each owner, with holders spread evenly over `nodes` and outside the owner's
 // rack, in the best code that they allow. An owner that is not among `nodes`, as when its disk is
 // full, has its rack looked up in `others`. `cluster_size` also counts the workers that are away.
-// `stretch` is used only if even shares fall short of it, and every shard can be brought up to it.
+// The shards that fall short of `stretch` get one code that reaches it, if there is room for all.
 // With `is_lean`, the widened code gets more data fragments where it can, which take less room.
 std::vector<Placement> place_shards(std::span<const NodeName> owners,
                                     std::span<const StorageNode> nodes,
@@ -86,9 +86,10 @@ std::vector<std::optional<Protection>> protection_if_whole(std::span<const Shard
                                                            std::span<const StorageNode> nodes);
 // The least over all the shards, counting only copies on `nodes`.
 Protection protection_of(std::span<const Placement> placements, std::span<const StorageNode> nodes);
-// The racks that a shard placed on `nodes` survives, whichever of them owns it. It is stretched up
-// to `most` if it can be, over all nodes but the `cramped`, which are sorted.
-Index racks_for_any_owner(std::span<const StorageNode> nodes, Index cluster_size, Index most = 0,
-                          const std::vector<NodeName>& cramped = {});
+// The racks that a shard in even shares on `nodes` survives, whichever of them owns it.
+Index racks_for_any_owner(std::span<const StorageNode> nodes, Index cluster_size);
+// The most that a shard on `nodes` can have and survive that much, whichever of them owns it. It is
+// 0 or less if no code would do. Beyond full protection, that of the wide code is meant.
+Index most_data_fragments(std::span<const StorageNode> nodes, const Protection& goal);
 
 }  // namespace millrace::inline saving

@@ -1,17 +1,16 @@
 #include "saving/rebuilding.hpp"
 
 #include <algorithm>
-#include <random>
+#include <limits>
 #include <set>
 
 namespace millrace::inline saving {
 namespace {
 
-// Nodes that are weighed as a shard's new owner.
-constexpr std::size_t kMostNewOwners = 6;
-constexpr Index kMostNewOwnersInARack = 2;
-// Nodes that are weighed for each empty place of a wide code.
-constexpr Index kMostNewHolders = 256;
+// Racks are tried by lot, so that they take shares like their sizes, and only then in turn.
+constexpr Index kDraws = 16;
+
+std::uint64_t next_lot(std::uint64_t lot) { return checksum(bytes_of(std::span(&lot, 1))); }
 
 bool has(const auto& names, const NodeName& name) {
   return std::ranges::find(names, name) != names.end();
@@ -96,6 +95,34 @@ bool vacate(Placement& placement, CopyKind kind, Copies copies, std::set<CopyKin
   return false;
 }
 
+// How many of a placement's holders each rack has.
+class Crowding {
+ public:
+  Crowding(const Placement& placement, const Sites& sites) : sites_(sites) {
+    for (const NodeName& node : placement.holders)
+      if (!node.empty()) add(node, 1);
+  }
+
+  void add(const NodeName& node, Index count) {
+    const std::string_view rack = rack_of(sites_, node);
+    const auto known = std::ranges::find(counts_, rack, &Count::first);
+    (known == counts_.end() ? counts_.emplace_back(rack, 0) : *known).second += count;
+  }
+  Index operator()(std::string_view rack) const {
+    const auto known = std::ranges::find(counts_, rack, &Count::first);
+    return known == counts_.end() ? 0 : known->second;
+  }
+  Index around(const NodeName& node) const {
+    return node.empty() ? 0 : (*this)(rack_of(sites_, node));
+  }
+
+ private:
+  using Count = std::pair<std::string_view, Index>;
+
+  const Sites& sites_;
+  std::vector<Count> counts_;
+};
+
 class Planner {
  public:
   Planner(const Holdings& holdings, const Means& means, Index salt)
@@ -105,116 +132,54 @@ class Planner {
         present_(protection_at(sound_, means.sites)),
         goal_(strongest(present_, means.goal)),
         kept_(weakest(present_, means.most_kept)),
-        start_(checksum(bytes_of(std::span(&salt, 1))) / 2),
+        lot_(salt),
         leaving_(leaving_in(named_)),
-        best_merit_(merit_of(present_, named_)) {}
+        best_merit_(merit_of(present_, std::ssize(leaving_))) {}
 
   std::optional<Placement> plan() {
-    if (is_perfect()) return std::nullopt;
-    const std::vector<NodeName> owners = possible_owners();
-    for (const std::vector<NodeName>& dropped : ways_to_leave())
-      for (const Code code : possible_codes())
-        for (const NodeName& owner : owners) {
-          if (has(dropped, owner)) continue;
-          const bool recodes = is_new_code(code.data);
-          if (recodes && std::ssize(means_.roomy) >= code.fragments() &&
-              could_gain(code.data, true))
-            weigh(evened_out(build(owner, code, dropped, true), true));
-          if (could_gain(code.data, false))
-            weigh(evened_out(build(owner, code, dropped, false), false));
-        }
+    const Index own = named_.data_fragments;
+    const Index parity = (goal_.workers > kFullProtection.workers ? kWideCode : kNarrowCode).parity;
+    // A new code takes room beside the old one, so more than full protection is left to the caller.
+    const bool may_narrow = kFullProtection >= kept_ || !(present_ >= up_to_full(goal_));
+    for (const std::vector<NodeName>& dropped : ways_to_leave()) {
+      const Index staying = std::ssize(leaving_) - std::ssize(dropped);
+      if (best_merit_ >= merit_of(goal_, staying)) break;
+      const NodeName owner = choose_owner(dropped);
+      if (owner.empty()) continue;
+      if (own > 0) weigh(build(owner, {own, parity}, dropped));
+      if (!may_narrow || best_merit_ >= merit_of(up_to_full(goal_), staying)) continue;
+      if (const Code code = narrow_code_for(owner); code.data != own)
+        weigh(build(owner, code, dropped));
+    }
     return best_;
   }
 
- private:
-  // Full protection comes before leaving a site, that before the rest of what is kept, and that
-  // before any more.
-  using Level = std::pair<Index, Index>;  // workers, then racks
-  using Merit = std::tuple<Level, Index, Level, Level>;
+  // Returns whether it is the best so far.
+  bool weigh(const Placement& placement) {
+    const Protection protection = protection_at(placement, means_.sites);
+    const Merit merit = merit_of(protection, std::ssize(leaving_in(placement)));
+    if (protection.workers < 0 || !(protection >= kept_) || merit <= best_merit_) return false;
+    best_merit_ = merit;
+    best_ = trimmed(placement);
+    return true;
+  }
 
-  // Its own comes first, with more parity if the goal takes that.
-  std::vector<Code> possible_codes() const {
-    const Index own = named_.data_fragments;
-    const bool widens = goal_.workers > kFullProtection.workers;
-    const bool must_stay_wide = kept_.workers > kFullProtection.workers;
-    std::vector<Code> codes;
-    if (!named_.holders.empty()) codes.push_back({own, (widens ? kWideCode : kNarrowCode).parity});
-    const auto add_from = [&](Code code, Index fewest) {
-      for (; code.data >= fewest; --code.data)
-        if (code.data != own) codes.push_back(code);
-    };
-    if (must_stay_wide || (widens && own <= 1)) {
-      add_from(kWideCode, kWideCode.data);
-      add_from(kWidenedCode, must_stay_wide ? 1 : 2);
-    } else if (widens && means_.most_kept.workers > kFullProtection.workers) {
-      add_from(kWidenedCode, kWidenedCode.data);
-    }
-    if (!must_stay_wide) add_from(kNarrowCode, 1);
-    return codes;
+  NodeName choose_owner() { return choose_owner(leaving_); }
+
+ private:
+  // Full protection comes before leaving a site, and that before any more.
+  using Level = std::pair<Index, Index>;  // workers, then racks
+  using Merit = std::tuple<Level, Index, Level>;
+
+  Merit merit_of(const Protection& protection, Index leaving) const {
+    const Protection wanted = weakest(protection, goal_), full = up_to_full(wanted);
+    return {{full.workers, full.racks}, -leaving, {wanted.workers, wanted.racks}};
   }
 
   std::vector<NodeName> leaving_in(const Placement& placement) const {
-    return nodes_of(only_where(
-        placement, [&](const NodeName& node) { return is_leaving(means_.sites, node); }));
-  }
-
-  bool is_new_code(Index k) const {
-    return named_.data_fragments > 1 && k != named_.data_fragments;
-  }
-
-  bool is_roomy(const NodeName& node) const {
-    return std::ranges::binary_search(means_.roomy, node);
-  }
-
-  // Replaced fragments stay for a while. So a shard that has some is coded anew only for what is
-  // kept, and into few data fragments, which take the most room, only for full protection or
-  // for racks that even shares do not give.
-  Merit merit_of(const Protection& protection, const Placement& placement,
-                 bool has_room = true) const {
-    Protection wanted = weakest(protection, goal_);
-    const Index k = placement.data_fragments;
-    const bool is_stretched = weakest(protection, means_.goal).racks > means_.racks_of_even_shares;
-    const bool is_worth_room = has_room && (k >= kWidenedCode.data || is_stretched);
-    if (is_new_code(k))
-      wanted = weakest(wanted, is_worth_room ? means_.most_kept : kFullProtection);
-    const auto up_to = [&](const Protection& most) {
-      const Protection counted = weakest(wanted, most);
-      return Level(counted.workers, counted.racks);
-    };
-    return {up_to(kFullProtection), -std::ssize(leaving_in(placement)), up_to(means_.most_kept),
-            up_to(goal_)};
-  }
-
-  bool is_perfect() const {
-    return best_merit_ == merit_of(goal_, {.data_fragments = named_.data_fragments});
-  }
-
-  bool could_gain(Index k, bool has_room) const {
-    return best_merit_ < merit_of(goal_, {.data_fragments = k}, has_room);
-  }
-
-  // That is not done for a second rack, or all whole shards would crowd into the smallest.
-  bool moves_a_settled_shard(const Placement& placement) const {
-    return copy_on(sound_, placement.owner) != CopyKind{} && !sound_.owner.empty() &&
-           !is_leaving(means_.sites, sound_.owner) && means_.can_own(sound_.owner);
-  }
-
-  void weigh(const Placement& placement) {
-    // A new shape is of no use with empty places, since a narrower one would do better.
-    const Index k = placement.data_fragments;
-    if (k > 1 && k != named_.data_fragments && has(placement.holders, "")) return;
-    const bool has_room = std::ranges::all_of(placement.holders,
-                                              [&](const NodeName& node) { return is_roomy(node); });
-    // Where there are workers enough for its own code, another could only keep a second rack.
-    if (!has_room && is_new_code(k) && kept_.racks > 1 && present_ >= kFullProtection &&
-        means_.targets.size() > named_.holders.size())
-      return;
-    Protection protection = protection_at(placement, means_.sites);
-    if (moves_a_settled_shard(placement)) protection = up_to_one_rack(protection);
-    const Merit merit = merit_of(protection, placement, has_room);
-    if (protection.workers < 0 || !(protection >= kept_) || merit <= best_merit_) return;
-    best_merit_ = merit;
-    best_ = trimmed(placement);
+    std::vector<NodeName> nodes = nodes_of(placement);
+    std::erase_if(nodes, [&](const NodeName& node) { return !is_leaving(means_.sites, node); });
+    return nodes;
   }
 
   // All at once; or one of them, since another may have to stay; or none.
@@ -227,143 +192,102 @@ class Planner {
   }
 
   bool is_target(const NodeName& node) const {
-    return std::ranges::binary_search(means_.targets, node);
+    return means_.sites.contains(node) &&
+           means_.targets.contains({node, rack_of(means_.sites, node)});
   }
 
-  const NodeName& target(std::size_t turn) const {
-    return means_.targets[(start_ + turn) % means_.targets.size()];
+  const NodeName* pick(const Crowding& crowding, Index enough, const auto& suits) {
+    return means_.targets.pick(lot_ = next_lot(lot_), std::cref(crowding), enough,
+                               std::cref(suits));
   }
 
-  // Those that have the whole shard already, and then those that would displace the fewest
-  // fragments.
-  std::vector<NodeName> possible_owners() const {
-    std::vector<NodeName> owners;
-    std::map<std::string, Index> holders_in_rack, owners_in_rack;
-    for (const NodeName& node : nodes_of(sound_)) {
-      if (copy_on(sound_, node) == CopyKind{}) owners.push_back(node);
-      if (node != sound_.owner) ++holders_in_rack[rack_of(means_.sites, node)];
+  // A new one displaces as few fragments from its rack as it can.
+  NodeName choose_owner(const std::vector<NodeName>& dropped) {
+    for (const NodeName& node : nodes_of(sound_))
+      if (copy_on(sound_, node) == CopyKind{} && !has(dropped, node) && means_.can_own(node))
+        return node;
+    if (sound_.owner.empty() && is_target(named_.owner) && means_.can_own(named_.owner))
+      return named_.owner;
+    Crowding crowding(sound_, means_.sites);
+    for (const NodeName& node : dropped)
+      if (has(sound_.holders, node)) crowding.add(node, -1);
+    const Index enough = goal_.racks > 1 ? 0 : kNarrowCode.parity;
+    const NodeName* const free = pick(crowding, enough, [&](const NodeName& node) {
+      return !has(sound_.holders, node) && means_.can_own(node);
+    });
+    if (free != nullptr && crowding.around(*free) <= enough) return *free;
+    const NodeName* const any = pick(crowding, enough, means_.can_own);
+    if (any == nullptr) return {};
+    return free != nullptr && crowding.around(*free) <= crowding.around(*any) ? *free : *any;
+  }
+
+  // Fewer data fragments are larger, so fewer targets may have room for them.
+  Code narrow_code_for(const NodeName& owner, Index most = kNarrowCode.data) const {
+    const std::string& rack = rack_of(means_.sites, owner);
+    Index outside = 0, mates = 0;
+    for (const StorageNode& node : means_.targets.nodes()) {
+      Index& count = node.rack == rack ? mates : outside;
+      if (count < kNarrowCode.fragments() && node.name != owner &&
+          means_.can_send(owner, node.name, most))
+        ++count;
+      if (outside == kNarrowCode.fragments()) break;
     }
-    if (sound_.owner.empty() && is_target(named_.owner)) owners.push_back(named_.owner);
-    std::erase_if(owners, std::not_fn(means_.can_own));
-
-    std::vector<std::tuple<Index, bool, std::size_t>> costs;
-    for (std::size_t turn = 0, free = 0; turn < means_.targets.size() && free < kMostNewOwners;
-         ++turn) {
-      const NodeName& node = target(turn);
-      if (has(owners, node) || !means_.can_own(node)) continue;
-      const Index displaced = holders_in_rack[rack_of(means_.sites, node)];
-      costs.emplace_back(displaced, has(sound_.holders, node), turn);
-      if (displaced == 0) ++free;
-    }
-    std::ranges::sort(costs);
-    const std::size_t most = owners.size() + kMostNewOwners;
-    for (const auto& [displaced, holds, turn] : costs)
-      if (owners.size() < most &&
-          ++owners_in_rack[rack_of(means_.sites, target(turn))] <= kMostNewOwnersInARack)
-        owners.push_back(target(turn));
-    return owners;
+    if (goal_.racks > 0 && outside > 0) mates = std::min(mates, kNarrowCode.parity);
+    const Index data = std::clamp<Index>(outside + mates - kNarrowCode.parity, 1, most);
+    return data == most ? Code{data, kNarrowCode.parity} : narrow_code_for(owner, data);
   }
 
-  // Fills empty places from the racks that have the fewest fragments. Targets are drawn by lot,
-  // since those that follow each other mostly share a rack.
-  void spread(NodeNames& holders, const std::function<bool(const NodeName&)>& suits) const {
-    std::map<std::string_view, Index> in_rack;
-    for (const NodeName& node : holders)
-      if (!node.empty()) ++in_rack[rack_of(means_.sites, node)];
-    std::mt19937_64 lots(start_);
-    for (std::size_t place = 0; place < holders.size() && !means_.targets.empty(); ++place) {
-      if (!holders[place].empty()) continue;
-      Index fewest = std::ssize(holders);
-      for (Index draw = 0; draw < kMostNewHolders && fewest > 0; ++draw) {
-        const NodeName& node = target(lots());
-        const Index mates = in_rack[rack_of(means_.sites, node)];
-        if (mates >= fewest || !suits(node)) continue;
-        fewest = mates;
-        holders.set(place, node);
-      }
-      if (!holders[place].empty()) ++in_rack[rack_of(means_.sites, holders[place])];
-    }
+  bool can_hold(const Placement& placement, const NodeName& node) const {
+    return !copy_on(placement, node) &&
+           means_.can_send(placement.owner, node, placement.data_fragments);
   }
 
-  bool can_hold(const Placement& placement, const NodeName& node, bool only_roomy) const {
-    return !copy_on(placement, node) && (!only_roomy || is_roomy(node)) &&
-           means_.can_send(placement.owner, node);
-  }
-
-  Placement build(const NodeName& owner, Code code, const std::vector<NodeName>& dropped,
-                  bool only_roomy) const {
-    const Index k = code.data;
+  Placement build(const NodeName& owner, Code code, const std::vector<NodeName>& dropped) {
     const Index whole_copies = std::max(up_to_full(goal_).workers, kept_.workers);
     Placement placement = empty_placement(owner, code);
     NodeNames& holders = placement.holders;
     const auto lacks_holders = [&] {
-      return has(holders, "") && (k > 1 || count_named(holders) < whole_copies);
+      return has(holders, "") && (code.data > 1 || count_named(holders) < whole_copies);
     };
-    const auto can_take = [&](const NodeName& node) {
-      return can_hold(placement, node, only_roomy);
-    };
-    const auto is_outside = [&](const NodeName& node) {
-      return !node.empty() && rack_of(means_.sites, node) != rack_of(means_.sites, owner);
-    };
-    const auto lacks_rack = [&] {
-      return goal_.racks > 0 && std::ranges::count_if(holders, is_outside) < k;
-    };
-
     for (const NodeName& node : nodes_of(sound_))
       if (!has(dropped, node)) enter(placement, node, *copy_on(sound_, node));
     // A bad copy is written again where it is, so that it leaves nothing behind.
     for (const NodeName& node : nodes_of(named_))
-      if (lacks_holders() && is_target(node) && can_take(node))
+      if (lacks_holders() && is_target(node) && can_hold(placement, node))
         enter(placement, node, *copy_on(named_, node));
-    if (k > 1 && code.parity > kNarrowCode.parity)
-      spread(holders, [&](const NodeName& node) { return is_outside(node) && can_take(node); });
-    for (const bool only_outside : {true, false}) {
-      for (std::size_t turn = 0; turn < means_.targets.size(); ++turn) {
-        if (!lacks_holders() && !(only_outside && lacks_rack())) break;
-        const NodeName& node = target(turn);
-        if ((only_outside && !is_outside(node)) || !can_take(node)) continue;
-        const auto place = has(holders, "") ? std::ranges::find(holders, NodeName())
-                                            : std::ranges::find_if_not(holders, is_outside);
-        holders.set(place - holders.begin(), node);
-      }
+
+    Crowding crowding(placement, means_.sites);
+    crowding.add(owner, code.fragments());  // so that its rack comes last
+    const Index share = goal_.racks > 1 ? code.parity / (goal_.racks - 1) : code.fragments();
+    const auto suits = [&](const NodeName& node) { return can_hold(placement, node); };
+    while (lacks_holders()) {
+      const NodeName* const node = pick(crowding, std::max<Index>(share - 1, 0), suits);
+      if (node == nullptr) break;
+      holders.set(std::ranges::find(holders, NodeName()) - holders.begin(), *node);
+      crowding.add(*node, 1);
     }
-    return placement;
+    return evened_out(placement, crowding);
   }
 
-  // Moves one copy out of the owner's rack, or else the fullest, to the rack that has the fewest.
-  bool move_to_emptier_rack(Placement& placement, bool only_roomy) const {
-    std::map<std::string, Index> in_rack;
-    const auto crowding = [&](const NodeName& node) {
-      return node.empty() ? 0 : in_rack[rack_of(means_.sites, node)];
-    };
-    for (const NodeName& node : nodes_of(placement)) ++in_rack[rack_of(means_.sites, node)];
-    in_rack[rack_of(means_.sites, placement.owner)] += std::ssize(placement.holders);
-    Index from = 0;
-    for (Index place = 1; place < std::ssize(placement.holders); ++place)
-      if (crowding(placement.holders[place]) > crowding(placement.holders[from])) from = place;
-    Index fewest = crowding(placement.holders[from]) - 1;
-    const NodeName* to = nullptr;
-    for (std::size_t turn = 0; turn < means_.targets.size() && fewest > 0; ++turn) {
-      const NodeName& node = target(turn);
-      if (crowding(node) >= fewest || !can_hold(placement, node, only_roomy)) continue;
-      fewest = crowding(node);
-      to = &node;
-    }
-    if (to != nullptr) placement.holders.set(from, *to);
-    return to != nullptr;
-  }
-
-  // With only those moves that let it survive more racks.
-  Placement evened_out(Placement placement, bool only_roomy) const {
-    if (goal_.racks <= 1) return placement;
+  // Moves copies out of the owner's rack, or else the fullest, as far as that gains racks.
+  Placement evened_out(Placement placement, Crowding& crowding) {
     Index racks = protection_at(placement, means_.sites).racks;
-    for (Placement moved = placement;
-         racks < goal_.racks &&
-         move_to_emptier_rack(moved, only_roomy || racks >= means_.racks_of_even_shares);)
+    for (Placement moved = placement; racks < goal_.racks;) {
+      const auto from = std::ranges::max_element(
+          moved.holders, {}, [&](const NodeName& node) { return crowding.around(node); });
+      const NodeName* const to =
+          pick(crowding, 0, [&](const NodeName& node) { return can_hold(moved, node); });
+      if (to == nullptr || crowding.around(*to) + 1 >= crowding.around(*from) ||
+          rack_of(means_.sites, *to) == rack_of(means_.sites, moved.owner))
+        break;
+      crowding.add(*from, -1);
+      crowding.add(*to, 1);
+      moved.holders.set(from - moved.holders.begin(), *to);
       if (const Index now = protection_at(moved, means_.sites).racks; now > racks) {
         racks = now;
         placement = moved;
       }
+    }
     return placement;
   }
 
@@ -373,13 +297,55 @@ class Planner {
   Protection present_;
   Protection goal_;
   Protection kept_;  // none of this is given up
-  std::size_t start_;
+  std::uint64_t lot_;
   std::vector<NodeName> leaving_;
   Merit best_merit_;
   std::optional<Placement> best_;
 };
 
+auto rack_and_name(const StorageNode& node) { return std::tie(node.rack, node.name); }
+
 }  // namespace
+
+Targets::Targets(std::vector<StorageNode> nodes) : nodes_(std::move(nodes)) {
+  for (StorageNode& node : nodes_)
+    if (node.rack.empty()) node.rack = node.name;
+  std::ranges::sort(nodes_, {}, rack_and_name);
+  for (Index place = 0; place < std::ssize(nodes_); ++place) {
+    if (place == 0 || nodes_[place].rack != nodes_[place - 1].rack)
+      racks_.push_back({place, place});
+    ++racks_.back().end;
+  }
+}
+
+bool Targets::contains(const StorageNode& node) const {
+  return std::ranges::binary_search(nodes_, rack_and_name(node), {}, rack_and_name);
+}
+
+const NodeName* Targets::pick(std::uint64_t lot,
+                              const std::function<Index(const std::string&)>& crowding,
+                              Index enough,
+                              const std::function<bool(const NodeName&)>& suits) const {
+  const NodeName* best = nullptr;
+  Index least = std::numeric_limits<Index>::max();
+  const Index racks = std::ssize(racks_), draws = racks > 1 ? kDraws : 0;
+  std::set<Index> barren;
+  for (Index turn = 0, rack = 0; turn < draws + racks && least > enough; ++turn) {
+    if (turn <= draws) lot = next_lot(lot);
+    const auto drawn = static_cast<Index>(lot % nodes_.size());
+    rack = turn < draws ? std::ranges::upper_bound(racks_, drawn, {}, &Range::end) - racks_.begin()
+                        : (rack + 1) % racks;
+    const Range& range = racks_[rack];
+    const Index crowd = crowding(nodes_[range.begin].rack);
+    if (crowd >= least || barren.contains(rack)) continue;
+    for (Index look = 0; look < range.size() && crowd < least; ++look)
+      if (const NodeName& node = nodes_[range.begin + (drawn + look) % range.size()].name;
+          suits(node))
+        std::tie(best, least) = std::pair(&node, crowd);
+    if (crowd < least && turn < draws) barren.insert(rack);
+  }
+  return best;
+}
 
 std::optional<CopyKind> copy_on(const Placement& placement, const NodeName& node) {
   if (node.empty()) return std::nullopt;
@@ -414,6 +380,14 @@ Protection protection_at(const Placement& placement, const Sites& sites) {
 
 std::optional<Placement> plan_rebuilding(const Holdings& holdings, const Means& means, Index salt) {
   return Planner(holdings, means, salt).plan();
+}
+
+bool is_better(const Placement& other, const Holdings& holdings, const Means& means) {
+  return Planner(holdings, means, 0).weigh(other);
+}
+
+NodeName choose_owner(const Holdings& holdings, const Means& means, Index salt) {
+  return Planner(holdings, means, salt).choose_owner();
 }
 
 Placement assemble(Copies copies, const Sites& sites) {

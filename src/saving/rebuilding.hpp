@@ -2,8 +2,8 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <optional>
+#include <unordered_map>
 
 #include "saving/placement.hpp"
 
@@ -15,7 +15,7 @@ struct Site {
   bool is_leaving = false;  // its copies should move, if that costs no protection
   bool is_doomed = false;   // it is leaving with its disk, so its copies give no protection
 };
-using Sites = std::map<NodeName, Site>;
+using Sites = std::unordered_map<NodeName, Site>;
 
 // A shard's placement, and the same with no name in the place of each copy that does not count.
 struct Holdings {
@@ -23,18 +23,33 @@ struct Holdings {
   Placement sound;
 };
 
+// The sites that can take new copies, by rack.
+class Targets {
+ public:
+  explicit Targets(std::vector<StorageNode> nodes = {});
+
+  // A node without a label has its name as one.
+  std::span<const StorageNode> nodes() const { return nodes_; }
+  bool contains(const StorageNode& node) const;
+  // A node that `suits`, drawn by lot from a rack whose `crowding` is at most `enough`, or else
+  // from the least crowded. Null if none suits.
+  const NodeName* pick(std::uint64_t lot, const std::function<Index(const std::string&)>& crowding,
+                       Index enough, const std::function<bool(const NodeName&)>& suits) const;
+
+ private:
+  std::vector<StorageNode> nodes_;  // by rack, then name
+  std::vector<Range> racks_;        // of those
+};
+
 // What a repair has to work with.
 struct Means {
   const Sites& sites;
-  std::span<const NodeName> targets;  // sorted; the sites that can take new copies
+  const Targets& targets;
   std::function<bool(const NodeName& owner)> can_own;
-  std::function<bool(const NodeName& owner, const NodeName& holder)> can_send;
+  // A copy with so many data fragments, for which the holder must have room.
+  std::function<bool(const NodeName& owner, const NodeName& holder, Index data_fragments)> can_send;
   Protection goal;                         // more than this is not worth a repair
   Protection most_kept = kFullProtection;  // up to this, nothing that the shard has is given up
-  // Sorted; the targets that have room to spare. Only they serve to code a shard anew for more than
-  // full protection, or to move its copies for more racks than even shares would survive.
-  std::span<const NodeName> roomy = targets;
-  Index racks_of_even_shares = goal.racks;
 };
 
 // Nothing if the placement has no place for that node.
@@ -46,10 +61,15 @@ Placement only_where(Placement placement, const std::function<bool(const NodeNam
 
 Protection protection_at(const Placement& placement, const Sites& sites);
 
-// The best placement that can be made of sound copies and new ones. It either gains protection or
-// has fewer copies on sites that are leaving; or else there is none. The count of data fragments
-// changes only if that is better. `salt` spreads different shards' choices.
+// Fills the shard's empty places, and moves its copies from sites that are leaving and racks that
+// are crowded. Only if that does not give full protection does it get the narrow code that the
+// targets allow. The result gains protection or has fewer copies on sites that are leaving; or else
+// there is none. `salt` spreads different shards' choices.
 std::optional<Placement> plan_rebuilding(const Holdings& holdings, const Means& means, Index salt);
+// Whether `other` would be such a result.
+bool is_better(const Placement& other, const Holdings& holdings, const Means& means);
+// A node that has the whole shard and stays, or else the best to take it. Empty if there is none.
+NodeName choose_owner(const Holdings& holdings, const Means& means, Index salt);
 
 // The best placement that can be made of copies that exist. The earlier ones are preferred.
 Placement assemble(std::span<const std::pair<NodeName, CopyKind>> copies, const Sites& sites);

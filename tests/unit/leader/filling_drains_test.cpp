@@ -1,5 +1,5 @@
 // Drains after uneven growth, on disks that the drain's own fragments fill.
-#include <gtest/gtest-spi.h>
+#include <random>
 
 #include "leader/weak_saves.hpp"
 #include "leader/wide_job.hpp"
@@ -20,10 +20,9 @@ double bytes_on(const World& world, const Machine& machine) {
 // A finished job takes `share` of the fullest disk, and the first rack has gained `more` workers.
 struct Grown : WideJob {
   Grown(std::string_view racks, Index ranks, Index more, double share) : WideJob(racks, ranks) {
-    double room = 0;
     for (const auto& [name, machine] : world.machines.all)
       room = std::max(room, bytes_on(world, machine) / share);
-    world.watchers.emplace_back([this, room](bool /*is_shown*/) {
+    world.watchers.emplace_back([this](bool /*is_shown*/) {
       for (auto& [name, machine] : world.machines.all) {
         const double bytes = bytes_on(world, machine);
         fullest = std::max(fullest, bytes / room);
@@ -47,23 +46,42 @@ struct Grown : WideJob {
     world.run_for(30);
   }
 
+  double room = 0;     // of each disk
   double fullest = 0;  // the largest share that any disk has had
 };
 
-// Expected to fail. Repairs go by the last reports, and count nothing that is on its way.
-TEST(FillingDrains, KnownIssueDisksThatWereUnderHalfFullKeepRoomForSaves) {
+TEST(FillingDrains, DisksThatWereUnderHalfFullKeepRoomForSaves) {
   Grown run("aabbccddeeff", 12, 3, 0.45);
   run.retire({2, 6});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(run.fullest, 0.85), "fullest");
+  EXPECT_LT(run.fullest, 0.85);
 }
 
-// Expected to fail. What is asked falls as the disks pass half.
-TEST(FillingDrains, KnownIssueTheSecondRackIsKept) {
+TEST(FillingDrains, TheSecondRackIsKept) {
   Grown run("aaaaabbbbbcccccdddddeeeee", 24, 12, 0.35);
   ASSERT_EQ(run.protection()["racks"], 2);
   run.retire({5, 15});
-  const Index racks = run.protection()["racks"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(racks, 2), "racks");
+  EXPECT_EQ(run.protection()["racks"], 2);
+}
+
+TEST(FillingDrains, AWorkerIsDrainedAtNoCostOrElseSaysWhyNotAndGoesOnceThereIsRoom) {
+  std::mt19937 random(1);
+  for (Index trial = 0; trial < 12; ++trial) {
+    const bool is_large = trial % 3 == 0;
+    const Index rack = is_large ? 5 : 2, more = 1 + random() % (2 * rack);
+    const Range drained{rack, rack + 1 + static_cast<Index>(random() % std::min(more, 2 * rack))};
+    Grown run(is_large ? "aaaaabbbbbcccccdddddeeeee" : "aabbccddeeff", 8, more,
+              0.4 + 0.05 * static_cast<double>(trial));
+    const Json before = run.protection();
+    run.retire(drained);
+    EXPECT_EQ(run.protection(), before) << trial;
+    EXPECT_LE(run.fullest, 1) << trial;
+    for (const Json& worker : run.world.leader().workers())
+      EXPECT_TRUE(worker["state"] != "draining" || worker.contains("note")) << trial;
+    run.room *= 10;
+    run.world.run_for(60);
+    EXPECT_THAT(run.world.leader().workers().dump(), testing::Not(testing::HasSubstr("draining")));
+    EXPECT_EQ(run.protection(), before) << trial;
+  }
 }
 
 }  // namespace

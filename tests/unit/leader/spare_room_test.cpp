@@ -1,7 +1,6 @@
 // A worker holds more than its even share only to keep the protection that a job has had, and only
 // in room that it can spare.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "leader/weak_saves.hpp"
 #include "leader/wide_job.hpp"
@@ -50,10 +49,10 @@ TEST(SpareRoom, NoneIsTakenForARackThatTheJobNeverSurvived) {
   EXPECT_EQ(run.manifest().shards[0].placement.data_fragments, kWideCode.data);
 }
 
-TEST(SpareRoom, NothingIsCodedAnewOntoTheDisksThatAreHalfFull) {
+TEST(SpareRoom, NothingIsCodedAnewOntoTheDisksWithoutSpareRoom) {
   for (const auto& [cramped, workers] : {std::pair(9, 5), {3, 6}}) {
     WideJob run(24, 4);
-    fill_over_half(run.world, {0, cramped});
+    fill_disks(run.world, {0, cramped});
     run.stop({20, 24});
     run.world.run_for(60);
     EXPECT_EQ(run.protection()["workers"], workers);
@@ -165,23 +164,35 @@ TEST(SpareRoom, ARackThatGrowsTenfoldCostsNoRack) {
   expect_new_saves_to_survive(run, 2);
 }
 
-TEST(SpareRoom, SavesGoBackToEvenSharesOnceThereIsNone) {
+TEST(SpareRoom, UnevenGrowthOnDisksOverHalfFullCostsNoRack) {
   WideJob run(25, 8, kEndless, 5);
-  add(run, 15, run.world.machine(0).info.rack);
-  expect_new_saves_to_survive(run, 2);
-  fill_over_half(run.world, {0, 25});
-  expect_new_saves_to_survive(run, 1);
-}
-
-// Expected to fail. What the workers could give is reckoned without the room that they lack.
-TEST(SpareRoom, KnownIssueUnevenGrowthOnDisksOverHalfFullCostsNoRack) {
-  WideJob run(25, 8, kEndless, 5);
-  fill_over_half(run.world, {0, 25});
+  fill_disks(run.world, {0, 25}, 3);
   ASSERT_EQ(run.protection()["racks"], 2);
   add(run, 15, run.world.machine(0).info.rack);
-  run.world.run_for(30);
-  const bool keeps_two_racks = run.protection()["racks"] == 2 || !run.fallbacks().empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_two_racks), "keeps_two_racks");
+  expect_new_saves_to_survive(run, 2);
+}
+
+TEST(SpareRoom, WithoutAnySavesHaveEvenSharesAndTheSaferOneStaysUntilThereIsSome) {
+  for (const bool is_full_first : {false, true}) {
+    WideJob run(25, 8, kEndless, 5);
+    if (is_full_first) fill_disks(run.world, {0, 25});
+    add(run, 15, run.world.machine(0).info.rack);
+    run.world.run_for(10);
+    fill_disks(run.world, {0, 25});
+    run.world.replace_leader(1);
+    const Index saved = run.world.seen[run.job].saved_step;
+    run.world.run_for(60);
+    EXPECT_GT(run.world.seen[run.job].saved_step, saved);
+    EXPECT_EQ(run.protection()["racks"], 1);
+    ASSERT_EQ(run.fallbacks().size(), 1);
+    EXPECT_EQ(run.fallbacks()[0].protection->racks, 2);
+    EXPECT_THAT(run.world.status(run.job)["warnings"].dump(),
+                testing::HasSubstr("should survive the loss of 2 racks, but there is no room"));
+    fill_disks(run.world, {0, 25}, 0);
+    expect_new_saves_to_survive(run, 2);
+    EXPECT_THAT(run.world.status(run.job)["warnings"].dump(),
+                testing::Not(testing::HasSubstr("no room")));
+  }
 }
 
 TEST(SpareRoom, RepairsRegainTheRacksThatOnlyItGives) {
@@ -255,8 +266,7 @@ TEST(SpareRoom, TightDisksThatAllFillForAMomentGetASaveInOneCode) {
   }
 }
 
-// Expected to fail. The wait for the disks has ended by then.
-TEST(SpareRoom, KnownIssueTightDisksThatEmptySlowlyGetASaveInOneCode) {
+TEST(SpareRoom, TightDisksThatEmptySlowlyGetASaveInOneCode) {
   WideJob run("aaaaaaaaaabbbbbbbbccccccc", 4, kEndless);
   World& world = run.world;
   for (auto& [name, machine] : world.machines.all) leave_room(machine, 1000);
@@ -265,8 +275,17 @@ TEST(SpareRoom, KnownIssueTightDisksThatEmptySlowlyGetASaveInOneCode) {
     world.machine(n).full_until = world.now + 3 + (n < 4 ? 0 : 1.5 * static_cast<double>(n));
   world.ask("pause", run.job);
   world.run_until(run.job, "paused", 60);
-  const std::set<Index> codes = codes_written(run);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(codes, testing::ElementsAre(0, kWideCode.data)), "codes");
+  EXPECT_THAT(codes_written(run), testing::ElementsAre(0, kWideCode.data));
+}
+
+TEST(SpareRoom, ASaveThatLosesAHolderKeepsTheFragmentsThatItHasSent) {
+  WideJob run(30, 4, kEndless);
+  Machine& holder = run.world.machines.all.at(run.manifest().shards[0].placement.holders[0]);
+  holder.hides_fullness = holder.takes_only_records = true;
+  run.world.ask("pause", run.job);
+  run.world.run_until(run.job, "paused", 30);
+  EXPECT_EQ(run.protection()["workers"], 6);
+  EXPECT_EQ(run.world.store.written.at(run.manifest().id).size(), 4 * (1 + kWideCode.fragments()));
 }
 
 TEST(SpareRoom, ASaveOnTightDisksDoesNotWaitForEverForOneThatStaysFull) {
@@ -299,25 +318,34 @@ TEST(SpareRoom, NoExtendedJobWaitsForRoomThatOnlyASecondRackTakes) {
   run.world.run_until([&] { return run.world.seen[run.job].saved_step == 30; }, 30);
 }
 
-// Expected to fail. Only a job's own saves make it give up a fallback.
-TEST(SpareRoom, KnownIssueNoJobWaitsForRoomThatOnlyAnothersSecondRackTakes) {
-  WideJob run(12, 4, 10, 6);
-  run.stop({11, 12});
-  run.world.run_for(20);
-  run.world.ask("extend", run.job, {{"steps", 20}});
-  run.world.run_until([&] { return run.world.seen[run.job].saved_step == 20; }, 30);
-  run.world.watchers.emplace_back([&](bool /*is_shown*/) {
-    for (auto& [name, machine] : run.world.machines.all) {
-      leave_room(machine, run.fallbacks().empty() ? machine.info.disk_bytes / 2 : 1);
-      machine.stored_bytes = machine.foreign_bytes;
-    }
-  });
-  run.world.run_for(10);
-  ASSERT_EQ(run.fallbacks().size(), 1);
-  const JobId other = run.world.submit(small_case(4, 10), "bo");
-  run.world.run_for(60);
-  const std::string state = run.world.seen[other].state;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, "finished"), "queued");
+// It goes only if the job then fits.
+TEST(SpareRoom, NoJobWaitsForRoomThatOnlyAnothersSecondRackTakes) {
+  Case settings = small_case(11, 10);
+  settings.grid.nx *= 3;
+  const Index need = estimate(settings, choose_layout(settings, 11, {}).value(), {}).disk_bytes;
+  for (const bool fits : {true, false}) {
+    World world(12, 1, 6);
+    world.machines.counts_bytes = true;
+    const JobId job = world.submit(small_case(11, 10));
+    world.run_until(job, "finished", 60);
+    world.run_for(15);
+    const Index one_save = world.machines.used_on(world.machine(5));
+    world.crash(world.machine(11));
+    world.run_for(20);
+    world.ask("extend", job, {{"steps", 20}});
+    world.run_until([&] { return world.seen[job].saved_step == 20; }, 30);
+    world.run_for(60);
+    for (auto& [name, machine] : world.machines.all)
+      leave_room(machine, world.machines.used_on(machine) + need - (fits ? 1 : 3 * one_save / 2));
+    world.run_for(10);
+    ASSERT_EQ(progress_of(world.store, job)->fallbacks.size(), 1);
+    const JobId other = world.submit(settings, "bo");
+    world.run_for(5);
+    ASSERT_EQ(world.seen[other].state, "queued");
+    world.run_for(55);
+    EXPECT_EQ(world.seen[other].state, fits ? "finished" : "queued");
+    EXPECT_EQ(progress_of(world.store, job)->fallbacks.empty(), fits);
+  }
 }
 
 }  // namespace

@@ -207,7 +207,7 @@ TEST(WideCode, ADrainCostsNoSecondRack) {
                                               {kEndless, 0, "drained"},
                                               {kEndless, 25, "draining"}}) {
     WideJob run(25, 4, steps, 5);
-    fill_over_half(run.world, {0, cramped});
+    fill_disks(run.world, {0, cramped});
     ASSERT_EQ(run.protection()["racks"], 2);
     run.world.ask("drain", "w0024");
     run.world.run_for(60);
@@ -219,9 +219,9 @@ TEST(WideCode, ADrainCostsNoSecondRack) {
   }
 }
 
-TEST(WideCode, ADrainCodesNothingAnewForASecondRackOnDisksThatAreHalfFull) {
+TEST(WideCode, ADrainCodesNothingAnewForASecondRackOnDisksWithoutSpareRoom) {
   WideJob run(25, 4, 10, 5);
-  fill_over_half(run.world, {0, 25});
+  fill_disks(run.world, {0, 25});
   run.world.run_for(5);
   run.world.ask("drain", "w0024");
   run.world.run_for(60);
@@ -232,7 +232,7 @@ TEST(WideCode, ADrainCodesNothingAnewForASecondRackOnDisksThatAreHalfFull) {
 TEST(WideCode, ASaveThatSurvivesTwoRacksStaysWhileTheWorkerThatTheyHangOnIsDrained) {
   for (const bool is_full : {false, true}) {
     WideJob run(25, 4, kEndless, 5);
-    if (is_full) fill_over_half(run.world, {0, 25});
+    if (is_full) fill_disks(run.world, {0, 25});
     if (is_full)
       run.world.machine(24).full_until = 1e9;
     else
@@ -240,7 +240,7 @@ TEST(WideCode, ASaveThatSurvivesTwoRacksStaysWhileTheWorkerThatTheyHangOnIsDrain
     run.world.run_for(20);
     run.world.ask("drain", "w0024");
     run.world.run_for(30);
-    fill_over_half(run.world, {0, 25});  // or new saves would keep the rack themselves
+    fill_disks(run.world, {0, 25});  // or new saves would keep the rack themselves
     run.world.ask("resume", run.job);
     const Index saved = run.world.seen[run.job].saved_step;
     run.world.run_for(30);
@@ -290,9 +290,9 @@ TEST(WideCode, ARackThatOutgrowsTheRestPinsNoFallback) {
   EXPECT_TRUE(progress_of(world.store, job)->fallbacks.empty());
 }
 
-TEST(WideCode, DataIsCodedAnewBeyondFullProtectionOnlyIfDisksAreHalfFree) {
+TEST(WideCode, DataIsCodedAnewBeyondFullProtectionOnlyInSpareRoom) {
   WideJob run(24, 4);
-  fill_over_half(run.world, {0, 24});
+  fill_disks(run.world, {0, 24});
   run.stop({20, 24});
   run.world.run_for(60);
   EXPECT_EQ(run.protection()["workers"], 5);

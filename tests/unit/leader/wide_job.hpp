@@ -6,11 +6,11 @@
 
 namespace millrace::model {
 
-// Other jobs' copies take three fifths of those workers' disks.
-inline void fill_over_half(World& world, Range numbers) {
+// Other jobs' copies take so many fifths of those workers' disks. Four leave no spare room.
+inline void fill_disks(World& world, Range numbers, Index fifths = 4) {
   for (Index n = numbers.begin; n < numbers.end; ++n) {
     Machine& machine = world.machine(n);
-    machine.stored_bytes = machine.foreign_bytes = machine.info.disk_bytes / 5 * 3;
+    machine.stored_bytes = machine.foreign_bytes = machine.info.disk_bytes / 5 * fifths;
   }
   world.run_for(2 * kHeartbeatSeconds);
 }

@@ -53,7 +53,14 @@ class OutageSchedule {
 
   void reckon_racks() {
     even_racks_ = std::min(even_racks_, racks_for_any_owner(listed_, 0));
-    most_racks_ = std::min(most_racks_, racks_for_any_owner(listed_, 0, kWideCode.parity + 1));
+    std::vector<NodeName> owners;
+    for (const StorageNode& node : listed_) owners.push_back(node.name);
+    const auto stretched_to = [&](Index racks) {
+      const Stretch stretch{racks, [](const NodeName&) { return 1e9; }};
+      return protection_of(place_shards(owners, listed_, {}, 0, stretch), listed_).racks;
+    };
+    most_racks_ = std::min(most_racks_, kWideCode.parity + 1);
+    while (stretched_to(most_racks_) < most_racks_) --most_racks_;
   }
 
   // Those of even shares, and those that a save has had as far as spare room can give them.

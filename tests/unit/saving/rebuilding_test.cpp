@@ -90,11 +90,11 @@ TEST(Rebuilding, AWideCodeGetsBackItsWorkersAndItsRacks) {
       std::ranges::shuffle(lost, random);
       lost.resize(1 + round % 6);
       std::erase_if(nodes, [&](auto& node) { return std::ranges::count(lost, node.name) > 0; });
-      placement = rebuilt_on(placement, nodes, round).value();
+      placement = rebuilt_on(placement, nodes, round, {}, {}, survived).value();
       const Protection after = protection_of({&placement, 1}, nodes);
       ASSERT_EQ(after.workers, 6);
       ASSERT_GE(after.racks, survived) << racks << " " << round;
-      ASSERT_EQ(rebuilt_on(placement, nodes, round), std::nullopt);
+      ASSERT_EQ(rebuilt_on(placement, nodes, round, {}, {}, survived), std::nullopt);
     }
   }
 }

@@ -54,20 +54,22 @@ inline Sites sites_of(const std::vector<StorageNode>& nodes,
 inline std::optional<Placement> rebuilt_on(const Placement& placement,
                                            const std::vector<StorageNode>& nodes, Index salt = 0,
                                            const std::set<NodeName>& full = {},
-                                           const std::set<NodeName>& leaving = {}) {
+                                           const std::set<NodeName>& leaving = {},
+                                           Index racks = 0) {
   const Sites sites = sites_of(nodes, leaving);
-  std::vector<NodeName> targets;
-  for (const auto& [name, site] : sites)
-    if (!full.contains(name) && !site.is_leaving) targets.push_back(name);
+  std::vector<StorageNode> targets = nodes;
+  std::erase_if(
+      targets, [&](auto& node) { return full.contains(node.name) || leaving.contains(node.name); });
   const auto is_there = [&](const NodeName& name) { return sites.contains(name); };
   const auto always = [](const auto&...) { return true; };
-  return plan_rebuilding({placement, only_where(placement, is_there)},
-                         {sites,
-                          targets,
-                          always,
-                          always,
-                          {std::max<Index>(3, depth_of(placement)), best_possible(nodes).racks}},
-                         salt);
+  return plan_rebuilding(
+      {placement, only_where(placement, is_there)},
+      {sites,
+       Targets(targets),
+       always,
+       always,
+       {std::max<Index>(3, depth_of(placement)), std::max(racks, best_possible(nodes).racks)}},
+      salt);
 }
 
 }  // namespace millrace

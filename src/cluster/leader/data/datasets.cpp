@@ -498,7 +498,10 @@ void take_inventory(Cluster& cluster, Worker& worker, std::vector<DatasetId> inv
         dataset != nullptr && !std::ranges::binary_search(inventory, id)) {
       doubt_copies(cluster, *dataset, worker.name());
       forget_strays_on(*dataset, worker.name());
-      if (is_set_aside_on(cluster, *dataset, worker)) lose_copies(cluster, *dataset, worker.name());
+      // Nothing is written to a drained worker, so what has left it is gone.
+      if (is_set_aside_on(cluster, *dataset, worker) ||
+          (worker.record.drained && shards_on(*dataset, worker.name()).empty()))
+        lose_copies(cluster, *dataset, worker.name());
     }
   // Its disk has died, with any copies of saves that are still in flight.
   if (worker.is_unwritable && inventory.empty() &&

@@ -1,9 +1,9 @@
 #include "cluster/leader/data/drains.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/goal.hpp"
 #include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/save_points.hpp"
-#include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/machines/claims.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -49,14 +49,15 @@ std::optional<std::string> why_still_draining(const Cluster& cluster, const Work
         "it has data of job {0} that cannot be moved while the coordinators lack its manifest; see "
         "`millrace status {0}`",
         id->job);
-  std::map<Index, std::pair<Protection, Protection>> known;  // by the racks that a job has had
+  std::map<Index, std::pair<Protection, Protection>> known;  // by the racks that data has had
   const auto can_go_elsewhere = [&](const Dataset& dataset) {
-    const Index had = racks_had(cluster, dataset.id().job);
-    if (!known.contains(had))
-      known[had] = {best_with_spare_room(cluster, cluster.storage, had, size_of(cluster)),
-                    most_that_is_kept(asked_despite_drains(cluster, had))};
+    const Index had = racks_had(cluster, dataset);
+    if (!known.contains(had)) {
+      const Protection goal = goal_of(cluster, had);
+      known[had] = {aim_on(cluster, cluster.storage, goal), most_that_is_kept(goal)};
+    }
     const auto& [elsewhere, most_kept] = known[had];
-    return elsewhere >= weakest(most_kept, *dataset.protection);
+    return dataset.lacks_room_on.empty() && elsewhere >= weakest(most_kept, *dataset.protection);
   };
   for (const auto& [id, dataset] : cluster.datasets) {
     if (!dataset.protection || !needs_worker(cluster, dataset, worker)) continue;

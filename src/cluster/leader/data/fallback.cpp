@@ -2,9 +2,10 @@
 
 #include "cluster/leader/data/cover.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/eviction.hpp"
+#include "cluster/leader/data/goal.hpp"
 #include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/save_points.hpp"
-#include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -17,20 +18,6 @@ namespace {
 constexpr double kLongestCrampedSeconds = 600;
 constexpr double kJustStoredSeconds = 2;  // longer than the time between two rounds
 
-// A worker that is being drained still counts for a job whose last save it holds, while it is up.
-// For racks beyond the first, it counts for every job.
-Protection best_for(const Cluster& cluster, const Job& job) {
-  const Dataset* const last = dataset_of(cluster, job, job.progress().last_save());
-  Protection best = best_protection(nodes_where(cluster, [&](const Worker& worker) {
-    return !worker.record.drained ||
-           (!worker.record.down && last != nullptr && !shards_on(*last, worker.name()).empty());
-  }));
-  if (best.racks > 0)
-    best.racks =
-        std::max(best.racks, asked_despite_drains(cluster, racks_had(cluster, job.id)).racks);
-  return best;
-}
-
 // Weighs a job's fallbacks against what follows them.
 class Scales {
  public:
@@ -39,8 +26,7 @@ class Scales {
       : cluster_(cluster),
         job_(job),
         output_(output_of(cluster, job)),
-        needs_(cluster,
-               lacks_room ? up_to_one_rack(best_for(cluster, job)) : best_for(cluster, job),
+        needs_(cluster, lacks_room ? up_to_one_rack(goal_of(cluster, job)) : goal_of(cluster, job),
                up_nodes(cluster)) {}
 
   Protection wanted_of(const SavePoint& fallback) const {
@@ -276,8 +262,24 @@ void advance_save(Cluster& cluster, Job& job, const DatasetId& save, const Row& 
   });
 }
 
+bool is_only_for_further_racks(const Cluster& cluster, const Job& job, const SavePoint& fallback) {
+  return job.durable && job.durable->progress.save == job.progress().save &&
+         is_covered_everywhere(cluster, job, fallback, true);
+}
+
+void give_up_for_room(Cluster& cluster, Job& job, const SavePoint& fallback) {
+  let_go_for_room(cluster, job, fallback);
+  std::erase(job.progress().fallbacks, fallback);
+}
+
 void make_room_for_saves(Cluster& cluster, Job& job) {
   const Index bytes = disk_bytes_of_a_save(cluster, job);
+  if (job.run)
+    make_room(cluster, [&] {
+      return std::ranges::all_of(job.run->members, [&](const Worker* member) {
+        return room_on(*member, WriteClass::save) >= bytes;
+      });
+    });
   drop_fallbacks(cluster, job, [&](const SavePoint& fallback) {
     Dataset* const dataset = fallback.save ? find_committed(cluster, *fallback.save) : nullptr;
     if (dataset == nullptr || dataset->next.kept || !is_only_in_reserve(cluster, *dataset))
@@ -323,7 +325,7 @@ std::optional<JobId> relies_on_fallbacks_of(const Cluster& cluster, const Job& j
 }
 
 bool keeps_up_what_is_asked(const Cluster& cluster, const Worker& worker, const Protection& best) {
-  const Protection rest = most_that_is_asked(cluster, 0, &worker);
+  const Protection rest = goal_of(cluster, 0, &worker);
   if (rest >= best) return false;
   for (const Job* job : users_jobs(cluster))
     for (const SavePoint& point : job->progress().save_points())

@@ -21,6 +21,11 @@ void advance_save(Cluster& cluster, Job& job, const DatasetId& save, const Row& 
 // only the way to lost output, which there is no room to compute, goes after a long wait.
 void make_room_for_saves(Cluster& cluster, Job& job);
 
+// Whether the job's later data is as safe as the fallback in all but racks beyond the first.
+bool is_only_for_further_racks(const Cluster& cluster, const Job& job, const SavePoint& fallback);
+// That lowers the job's goal, so its events say so.
+void give_up_for_room(Cluster& cluster, Job& job, const SavePoint& fallback);
+
 // Lets go of what has become needless. To be called every second or so.
 void tend_fallbacks(Cluster& cluster, Job& job);
 
@@ -28,7 +33,7 @@ void tend_fallbacks(Cluster& cluster, Job& job);
 std::optional<JobId> relies_on_fallbacks_of(const Cluster& cluster, const Job& job);
 
 // Whether some save has been safer than the other listed workers could make the next. It could give
-// way to a weaker one if this worker left the list. `best` is `most_that_is_asked`.
+// way to a weaker one if this worker left the list. `best` is the goal with it.
 bool keeps_up_what_is_asked(const Cluster& cluster, const Worker& worker, const Protection& best);
 
 // Whether the dataset's job has an earlier save or start that the workers which are up can read, or

@@ -2,12 +2,12 @@
 
 #include "analysis/records/records.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/goal.hpp"
 #include "cluster/leader/data/join_manifests.hpp"
 #include "cluster/leader/data/kept_copies.hpp"
 #include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/rewrites.hpp"
 #include "cluster/leader/data/save_points.hpp"
-#include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/data/splits.hpp"
 #include "cluster/leader/machines/health.hpp"
 
@@ -113,9 +113,8 @@ Index most_shard_bytes(const Job& job) {
 void put_off_safer_ones(const Cluster& cluster, const Job& job,
                         std::vector<Candidate>& candidates) {
   if (cluster.storage.size() == cluster.workers.size()) return;
-  const Index had = racks_had(cluster, job.id);
-  const Protection at_hand = best_with_spare_room(cluster, cluster.storage, had, size_of(cluster));
-  const Protection asked = asked_despite_drains(cluster, had);
+  const Protection asked = goal_of(cluster, job);
+  const Protection at_hand = aim_on(cluster, cluster.storage, asked);
   if (at_hand >= asked) return;
   const Needs needs(cluster, asked, {});
   for (Candidate& each : candidates)
@@ -247,8 +246,10 @@ void let_parts_go(Cluster& cluster) {
 }
 
 bool is_as_safe_as_its_parts(const Cluster& cluster, const Dataset& joined) {
-  const Needs needs(cluster, asked_despite_drains(cluster, racks_had(cluster, joined.id().job)),
-                    staying_nodes(cluster));
+  Index had = 0;
+  for (const DatasetId& id : joined.next.replaces)
+    had = std::max(had, racks_had(cluster, cluster.datasets.at(id)));
+  const Needs needs(cluster, goal_of(cluster, had), staying_nodes(cluster));
   return std::ranges::all_of(joined.next.replaces, [&](const DatasetId& id) {
     return needs.gives(&joined, wanted_of_a_join(needs, cluster.datasets.at(id)));
   });

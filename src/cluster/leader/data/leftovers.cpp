@@ -1,8 +1,8 @@
 #include "cluster/leader/data/leftovers.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/goal.hpp"
 #include "cluster/leader/data/needs.hpp"
-#include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/machines/health.hpp"
 
@@ -38,10 +38,16 @@ bool is_at_rest(const Cluster& cluster, const Dataset& dataset) {
 }
 
 bool has_all_that_is_asked(const Cluster& cluster, const Dataset& dataset) {
-  const Protection wanted = strongest(
-      most_that_is_asked(cluster, racks_had(cluster, dataset.id().job)), {kFullProtection.workers});
+  Protection wanted =
+      strongest(goal_of(cluster, racks_had(cluster, dataset)), {kFullProtection.workers});
+  if (cluster.now < cluster.room_wanted_until) wanted = up_to_one_rack(wanted);
+  // A worker that is being drained keeps its copies until they are replaced, which may take this
+  // room.
+  const auto counts = [](const Worker& worker) {
+    return !worker.record.down && !worker.is_doomed();
+  };
   return dataset.protection &&
-         Needs(cluster, wanted, staying_nodes(cluster)).gives(&dataset, wanted);
+         Needs(cluster, wanted, nodes_where(cluster, counts)).gives(&dataset, wanted);
 }
 
 std::set<NodeName> may_have_leftovers(const Dataset& dataset) {
@@ -109,6 +115,15 @@ void tend_leftovers(Cluster& cluster) {
     }
     if (clearing && !clearing->is_done) advance(cluster, dataset);
   }
+}
+
+// One whose checks have not passed by then may stay for long.
+bool is_clearing_leftovers(const Cluster& cluster) {
+  return std::ranges::any_of(cluster.datasets, [&](const auto& entry) {
+    const std::optional<Clearing>& clearing = entry.second.clearing;
+    return clearing && !clearing->is_done &&
+           cluster.now < clearing->check_at - kCheckAgainSeconds + kRestSeconds;
+  });
 }
 
 std::vector<Listing> leftovers_on(const Cluster& cluster, const Worker& worker) {

@@ -9,6 +9,8 @@ namespace millrace::leader {
 
 // To be called in each round.
 void tend_leftovers(Cluster& cluster);
+// Whether some are about to be deleted.
+bool is_clearing_leftovers(const Cluster& cluster);
 // The worker reports each as lost. So if the order comes late, no record goes on counting on one.
 std::vector<Listing> leftovers_on(const Cluster& cluster, const Worker& worker);
 

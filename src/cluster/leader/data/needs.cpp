@@ -1,8 +1,8 @@
 #include "cluster/leader/data/needs.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/goal.hpp"
 #include "cluster/leader/data/save_points.hpp"
-#include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/machines/health.hpp"
 
 namespace millrace::leader {
@@ -50,28 +50,6 @@ bool may_need_strays(const Cluster& cluster, const Dataset& dataset, const Worke
 }
 
 }  // namespace
-
-Protection most_that_is_asked(const Cluster& cluster, Index had, const Worker* absent) {
-  const auto counts = [&](const Worker& worker) {
-    return !worker.record.drained && &worker != absent;
-  };
-  return best_with_spare_room(cluster, nodes_where(cluster, counts), had);
-}
-
-Protection asked_despite_drains(const Cluster& cluster, Index had) {
-  Protection asked = most_that_is_asked(cluster, had);
-  const std::vector<StorageNode> nodes = nodes_where(cluster, [](const Worker& worker) {
-    return !worker.record.drained || (!worker.record.down && !worker.is_doomed());
-  });
-  const Index size = size_of(cluster);
-  const bool is_made_small = size < kNodesForWideCode && std::ssize(nodes) >= kNodesForWideCode;
-  if (std::ssize(nodes) > size && !is_made_small)
-    asked.racks = std::max(
-        asked.racks, std::min(best_with_spare_room(cluster, nodes, had).racks, asked.workers));
-  return asked;
-}
-
-Protection most_that_is_kept(const Protection& asked) { return strongest(asked, kFullProtection); }
 
 Needs::Needs(const Cluster& cluster, const Protection& asked, std::vector<StorageNode> sure)
     : asked_(asked),

@@ -7,21 +7,10 @@
 
 namespace millrace::leader {
 
-// What all the listed workers could give, apart from those that are drained, and from `absent`.
-// `had` is as from `racks_had`.
-Protection most_that_is_asked(const Cluster& cluster, Index had = 0,
-                              const Worker* absent = nullptr);
-// The same, with the racks that could be survived with the drained workers that are still up. A
-// drain must not cost those, unless it makes a large cluster small.
-Protection asked_despite_drains(const Cluster& cluster, Index had);
-// Of the protection that data has now, so much is never given up. Only a cluster that has been made
-// small gives up what the wide code adds.
-Protection most_that_is_kept(const Protection& asked);
-
 // Sets what is sure of the data that would stay against all that the other might still give.
 class Needs {
  public:
-  // `asked` is as from most_that_is_asked. Only copies on `sure` count for what stays.
+  // `asked` is as from goal_of. Only copies on `sure` count for what stays.
   Needs(const Cluster& cluster, const Protection& asked, std::vector<StorageNode> sure);
 
   // What must be sure of whatever takes the dataset's place. `had` is the most that it has had, if

@@ -2,9 +2,9 @@
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/fallback.hpp"
+#include "cluster/leader/data/goal.hpp"
 #include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/save_points.hpp"
-#include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/machines/claims.hpp"
 #include "cluster/leader/machines/health.hpp"
 
@@ -33,21 +33,17 @@ bool is_way_to_lost_data(const Cluster& cluster, const Dataset& dataset) {
 // Whoever removes a worker accepts what the others can give, but never a loss. Further racks are
 // awaited only if the dataset has had them, and the disks that have room could give them.
 bool awaits_rebuilding(const Cluster& cluster, const Dataset& dataset, const Worker& worker) {
-  if (!needs_worker(cluster, dataset, worker)) return false;
-  if (!dataset.protection) return true;
+  const bool is_needed = needs_worker(cluster, dataset, worker);
+  if (!is_needed && (dataset.deleted || !dataset.next.copies.is_former_holder(worker.name())))
+    return false;
+  if (!dataset.protection) return is_needed;
   if ((is_only_in_reserve(cluster, dataset) && !is_way_to_lost_data(cluster, dataset)) ||
       (is_unreadable(dataset) && has_fallback(cluster, dataset.id())))
     return false;
-  const std::vector<StorageNode> rest = staying_nodes(cluster);
-  Protection best = best_protection(rest, size_of(cluster));
-  const bool needs_recoding = std::ssize(rest) <= kWideCode.fragments();
-  const auto is_roomy = [&](const StorageNode& node) { return has_spare_room(cluster, node.name); };
-  if (needs_recoding && !std::ranges::all_of(rest, is_roomy)) best = up_to_full(best);
-  if (best.racks > 1)
-    best.racks =
-        std::clamp<Index>(std::min(best_protection(cluster.storage, size_of(cluster)).racks,
-                                   protection_on(dataset.next, listed_nodes(cluster)).racks),
-                          1, best.racks);
+  Protection best = aim_on(cluster, staying_nodes(cluster), goal_of(cluster, 0));
+  if (!dataset.lacks_room_on.empty()) best = up_to_full(best);
+  best.racks = std::min(best.racks, std::max<Index>(racks_had(cluster, dataset), 1));
+  if (!is_needed) return best.racks > 1 && dataset.protection->racks < best.racks;
   return !Needs(cluster, best, up_nodes(cluster)).gives(&dataset, best);
 }
 
@@ -91,7 +87,7 @@ void forget_dead_workers(Cluster& cluster) {
   for (const NodeName& name : dead) {
     const Worker& worker = cluster.workers.at(name);
     if (reason_to_keep(cluster, worker)) continue;
-    if (!best) best = most_that_is_asked(cluster);
+    if (!best) best = goal_of(cluster, 0);
     if (keeps_up_what_is_asked(cluster, worker, *best)) continue;
     forget_worker(cluster, name);
     best.reset();

@@ -1,8 +1,8 @@
 #include "cluster/leader/data/repair.hpp"
 
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/goal.hpp"
 #include "cluster/leader/data/needs.hpp"
-#include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/data/survey.hpp"
 #include "cluster/leader/data/verdicts.hpp"
@@ -18,6 +18,10 @@ constexpr double kRebuildAfterSeconds = 10;
 // New workers come in groups, and a shard that spread to each in turn would be coded again for
 // each.
 constexpr double kSettleSeconds = 10;
+// Drains come in groups too, and each could call for another code.
+constexpr double kHoldMovesSeconds = 5;
+// A shard that survives no more than this may take the room that is held for saves.
+constexpr Index kWorkersOfARescue = 1;
 constexpr double kRecordAfterSeconds = 2;  // a large manifest is costly to store for each shard
 constexpr double kFollowUpSeconds = 0.5;
 constexpr double kReconsiderSeconds = 30;
@@ -29,10 +33,8 @@ constexpr Index kWorkEachTick = 200'000;  // in look-ups of a name, so that a ti
 // While workers keep arriving, as in a cold start, each outdates the last survey. A debt of work is
 // then paid off this many times more slowly.
 constexpr Index kSlowerWhileArriving = 10;
-constexpr Index kWorkOfASurvey = 6;  // for each copy of a shard that is troubled
 constexpr Index kWorkForEachSurveyed = 3;
-constexpr Index kWorkOfAShard = 200;
-constexpr Index kWorkOfAPlan = 2000;
+constexpr Index kWorkOfAPlan = 200;
 constexpr double kNever = std::numeric_limits<double>::infinity();
 
 auto is_up_in(const Cluster& cluster) {
@@ -47,7 +49,8 @@ bool is_overdue(const Cluster& cluster, const Worker& worker) {
   return worker.up() && !is_responsive(cluster, worker);
 }
 
-// Damaged copies may give every chunk between them, but a disk that has no files gives none.
+}  // namespace
+
 bool is_worth_reading(const Cluster& cluster, const Dataset& dataset, const ShardRecord& shard) {
   return is_readable(shard.placement, [&](const NodeName& node) {
     return is_up_in(cluster)(node) &&
@@ -56,18 +59,21 @@ bool is_worth_reading(const Cluster& cluster, const Dataset& dataset, const Shar
   });
 }
 
-bool has_room_for(const Worker& worker, const ShardRecord& shard) {
+bool can_take_task(const Worker& worker, const ShardRecord& shard) {
   Index bytes = shard.bytes;
   for (const auto& [id, repair] : worker.repairs) bytes += repair.task.record.bytes;
   return worker.repairs.size() <
          (bytes <= kRepairBytesAtOnce ? kMostRepairsAtOnce : kFewestRepairsAtOnce);
 }
 
+bool is_being_stored(const Cluster& cluster, const Dataset& dataset) {
+  return dataset.mended || cluster.is_touched.contains(dataset.id()) ||
+         dataset.next.copies.bad() != dataset.durable->copies.bad();
+}
+
 void look_again(Dataset& dataset, double at) {
   dataset.inspect_at = std::min(dataset.inspect_at, at);
 }
-
-}  // namespace
 
 void Repairer::on_tick() {
   const bool changed = update_nodes();
@@ -87,7 +93,8 @@ void Repairer::on_tick() {
     }
     if (dataset.inspect_at <= cluster_.now || dataset.inspected > 0) due.push_back(&dataset);
   }
-  if (!due.empty()) update_room();
+  if (!due.empty() || !to_move_.empty()) update_room();
+  tend_moves();
   // In turn, so that one which cannot be mended does not take every tick.
   std::ranges::stable_sort(due, {}, &Dataset::inspected_at);
   for (Dataset* const dataset : due)
@@ -110,9 +117,9 @@ bool Repairer::update_nodes() {
   waiting_.clear();
   up_.clear();
   away_.clear();
-  std::vector<StorageNode> staying;
+  staying_.clear();
   sites_.clear();
-  targets_.clear();
+  move_.clear();
   for (const auto& [name, worker] : cluster_.workers) {
     const StorageNode node = worker.node();
     const auto [rack, is_new] = racks_.try_emplace(name, node.rack);
@@ -127,14 +134,17 @@ bool Repairer::update_nodes() {
     if (!worker.record.down) up_.push_back(node);
     if (worker.record.down && lost_at <= cluster_.now) continue;
     if (worker.record.down) nodes_due_ = std::min(nodes_due_, lost_at);
-    if (!worker.record.drained) staying.push_back(node);
+    if (!worker.record.drained) staying_.push_back(node);
     sites_[name] = {node.rack, worker.record.drained, worker.is_doomed()};
   }
   if (settled_at_ > cluster_.now) nodes_due_ = std::min(nodes_due_, settled_at_);
-  for (const StorageNode& node : cluster_.storage)
-    if (const Site* const site = find(sites_, node.name); site != nullptr && !site->is_leaving)
-      targets_.push_back(node.name);
-  even_ = best_protection(staying, size_of(cluster_));
+  std::vector<StorageNode> targets = cluster_.storage;
+  std::erase_if(targets, [&](const StorageNode& node) {
+    const Site* const site = find(sites_, node.name);
+    return site == nullptr || site->is_leaving;
+  });
+  targets_ = Targets(std::move(targets));
+  if (!std::exchange(are_moves_held_, true)) moves_from_ = cluster_.now + kHoldMovesSeconds;
   aims_.clear();
   return true;
 }
@@ -152,21 +162,19 @@ void Repairer::watch_heartbeats() {
 }
 
 void Repairer::update_room() {
-  std::vector<NodeName> roomy = targets_;
-  std::erase_if(roomy, [&](const NodeName& name) { return !has_spare_room(cluster_, name); });
-  if (roomy != roomy_) aims_.clear();
-  roomy_ = std::move(roomy);
+  std::vector<StorageNode> with_room;
+  for (const StorageNode& node : targets_.nodes())
+    if (room_on(cluster_.workers.at(node.name), WriteClass::other) > 0) with_room.push_back(node);
+  if (with_room != with_room_) roomy_ = Targets(with_room_ = std::move(with_room));
 }
 
-Repairer::Aim Repairer::aim_for(Index had) {
+Repairer::Aim Repairer::aim_for(const Dataset& dataset) {
+  const Index had = racks_had(cluster_, dataset);
   if (const Aim* const known = find(aims_, had)) return *known;
-  Protection best = even_;
-  // Data is not spread, or coded anew, for racks that hang on a worker which is down.
-  if (best.racks > 0)
-    best.racks = std::clamp<Index>(
-        best_with_spare_room(cluster_, staying_nodes(cluster_), had, size_of(cluster_)).racks, 1,
-        std::max(best.racks, had));
-  return aims_[had] = {best, most_that_is_kept(asked_despite_drains(cluster_, had))};
+  const Protection goal = goal_of(cluster_, had);
+  const Protection best = aim_on(cluster_, staying_, goal);
+  return aims_[had] = {best, most_that_is_kept(goal),
+                       best.racks > best_protection(staying_, size_of(cluster_)).racks};
 }
 
 void Repairer::inspect(Dataset& dataset) {
@@ -181,20 +189,15 @@ void Repairer::inspect(Dataset& dataset) {
   work_left_ -= work;
   // A survey can take more than a tick has. Later ticks then pay for the use that is made of it.
   const Index least_left = std::min<Index>(work_left_ - kWorkForEachSurveyed * work, 0);
-  if (dataset.mended || cluster_.is_touched.contains(record.manifest.id) ||
-      dataset.next.copies.bad() != record.copies.bad())
-    return;
+  if (is_being_stored(cluster_, dataset)) return;
   if (dataset.inspected == 0) dataset.inspect_at = kNever;
   if (is_set_aside(cluster_, dataset)) return;
-  aim_ = aim_for(racks_had(cluster_, dataset.id().job));
+  aim_ = aim_for(dataset);
 
-  const auto is_leaving = [&](const NodeName& name) {
-    const Site* const site = find(sites_, name);
-    return site != nullptr && site->is_leaving;
-  };
   // Shards that were saved while few machines were up can do better now.
   const bool could_be_stronger = !(survey.of_intact >= aim_.best);
   std::set<Rank>& ranks = survey.troubled;
+  if (ranks.empty() && !could_be_stronger) dataset.lacks_room_on.clear();
   ranks.insert(dataset.to_scrub.begin(), dataset.to_scrub.end());
   for (const auto& [rank, care] : dataset.care) ranks.insert(rank);
   if (could_be_stronger)
@@ -204,6 +207,7 @@ void Repairer::inspect(Dataset& dataset) {
        next != ranks.end(); ++next) {
     const Rank rank = *next;
     if (dataset.moved.contains(rank)) continue;  // its new copies are being recorded
+    if (dataset.id() == moving_ && move_.contains(rank)) continue;
     const ShardRecord& shard = *find_shard(dataset.next.manifest, rank);
     if (dataset.repairs.contains(rank) && can_go_on(dataset, rank)) continue;
     const auto is_unchecked = [&](const NodeName& node) {
@@ -225,20 +229,15 @@ void Repairer::inspect(Dataset& dataset) {
       return !is_up_in(cluster_)(node) || !(is_due || is_unchecked(node));
     });
     const bool is_lost = !is_within_reach(cluster_, holdings.sound);
-    const bool must_leave = std::ranges::any_of(nodes_of(shard.placement), is_leaving);
-    const Protection present = protection_at(holdings.sound, sites_);
-    const bool needs_a_plan = must_leave || !(present >= goal_for(shard.placement));
+    const bool is_short = needs_a_plan(holdings);
     const bool is_dealt_with = (is_lost && adopt_strays(dataset, shard, holdings)) ||
-                               (needs_a_plan && rebuild(dataset, shard, holdings)) ||
+                               (is_short && rebuild(dataset, shard, holdings)) ||
                                check(dataset, shard, shard.placement, wanted) ||
                                (!is_lost && adopt_strays(dataset, shard, holdings));
     if (!is_dealt_with) {
       dataset.to_scrub.erase(rank);
       // What kept a worker from helping can lapse without any event.
-      const bool has_places_to_fill = nodes_of(holdings.sound).size() <
-                                      std::min(1 + shard.placement.holders.size(), targets_.size());
-      if (has_places_to_fill || must_leave || !(present >= aim_.best))
-        look_again(dataset, cluster_.now + kReconsiderSeconds);
+      if (is_short) look_again(dataset, cluster_.now + kReconsiderSeconds);
       // Those who failed it are all that is left, so they have another turn.
       const bool has_avoided = !std::exchange(dataset.care[rank].avoided, {}).empty();
       if (has_avoided || is_lost || !wanted.empty())
@@ -275,49 +274,107 @@ bool Repairer::can_go_on(Dataset& dataset, Rank rank) const {
 }
 
 Protection Repairer::goal_for(const Placement& placement) const {
-  if (settled_at_ > cluster_.now) return up_to_one_rack({depth_of(placement), aim_.best.racks});
-  return strongest(aim_.best, {std::max(depth_of(placement), kFullProtection.workers)});
+  if (settled_at_ > cluster_.now) return {depth_of(placement), aim_.best.racks};
+  return strongest(aim_.best, {depth_of(placement)});
+}
+
+bool Repairer::must_leave(const Holdings& holdings) const {
+  return std::ranges::any_of(nodes_of(holdings.named), [&](const NodeName& name) {
+    const Site* const site = find(sites_, name);
+    return site != nullptr && site->is_leaving;
+  });
+}
+
+bool Repairer::needs_a_plan(const Holdings& holdings) const {
+  const Protection goal = goal_for(holdings.named);
+  return must_leave(holdings) || !(protection_at(holdings.sound, sites_) >=
+                                   (settled_at_ > cluster_.now ? up_to_one_rack(goal) : goal));
+}
+
+bool Repairer::is_fit(const Worker& worker) const {
+  return !is_silent(cluster_, worker) && !is_overdue(cluster_, worker) &&
+         (worker.up() || !is_repeat_offender(cluster_, worker));
+}
+
+bool Repairer::may_hear(const Worker& owner, const Worker& worker) const {
+  return is_fit(worker) && may_call(cluster_, owner, worker);
+}
+
+// A shard that lacks nothing but a rack which even shares do not give takes only spare room.
+std::function<Index(const Worker&)> Repairer::room_for(const Holdings& holdings,
+                                                       WriteClass purpose) const {
+  if (purpose == WriteClass::other && aim_.is_stretched && !must_leave(holdings) &&
+      protection_at(holdings.sound, sites_) >= up_to_one_rack(aim_.best))
+    return spare_bytes;
+  return [purpose](const Worker& worker) { return room_on(worker, purpose); };
+}
+
+Means Repairer::means_for(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings,
+                          WriteClass purpose) {
+  const std::set<NodeName>& avoided = dataset.care[shard.rank].avoided;
+  const auto has_room = [&shard, room = room_for(holdings, purpose)](const Worker& worker,
+                                                                     Index data_fragments) {
+    return !is_full(worker) && room(worker) >= shard.bytes / data_fragments;
+  };
+  const auto can_own = [&, has_room](const NodeName& name) {
+    const Worker& worker = cluster_.workers.at(name);
+    --work_left_;
+    return !avoided.contains(name) && is_fit(worker) &&
+           (has_room(worker, 1) || copy_on(holdings.sound, name) == CopyKind{});
+  };
+  const auto can_send = [&, has_room](const NodeName& owner, const NodeName& name, Index data) {
+    const Worker& worker = cluster_.workers.at(name);
+    --work_left_;
+    return !avoided.contains(name) && has_room(worker, data) &&
+           may_hear(cluster_.workers.at(owner), worker);
+  };
+  work_left_ -= kWorkOfAPlan;
+  // Workers that are leaving may let it have more than those that stay would.
+  const Protection goal = strongest(goal_for(shard.placement), {kFullProtection.workers});
+  if (purpose == WriteClass::rescue)
+    return {sites_, targets_, can_own, can_send, up_to_full(goal), aim_.most_kept};
+  return {sites_, roomy_, can_own, can_send, goal, aim_.most_kept};
 }
 
 bool Repairer::rebuild(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings) {
-  const auto is_up = is_up_in(cluster_);
   if (!is_worth_reading(cluster_, dataset, shard)) return false;
-  const std::set<NodeName>& avoided = dataset.care[shard.rank].avoided;
-  const auto is_fit = [&](const NodeName& name) {
-    const Worker& worker = cluster_.workers.at(name);
-    return !avoided.contains(name) && !is_silent(cluster_, worker) &&
-           !is_overdue(cluster_, worker) && (worker.up() || !is_repeat_offender(cluster_, worker));
+  const auto plan_for = [&](WriteClass purpose) {
+    return plan_rebuilding(holdings, means_for(dataset, shard, holdings, purpose),
+                           shard.rank.value);
   };
-  const auto has_room = [&](const NodeName& name) { return !is_full(cluster_.workers.at(name)); };
-  const auto can_own = [&](const NodeName& name) {
-    return is_fit(name) && (has_room(name) || copy_on(holdings.sound, name) == CopyKind{});
-  };
-  const auto may_hear = [&](const NodeName& owner, const NodeName& holder) {
-    const Worker& worker = cluster_.workers.at(holder);
-    return !is_silent(cluster_, worker) && !is_overdue(cluster_, worker) &&
-           may_call(cluster_, cluster_.workers.at(owner), worker);
-  };
-  const auto can_send = [&](const NodeName& owner, const NodeName& holder) {
-    return is_fit(holder) && has_room(holder) && may_hear(owner, holder);
-  };
-  const Protection goal = goal_for(shard.placement);
-  work_left_ -= kWorkOfAPlan + std::ssize(sites_);
-  const std::optional<Placement> plan = plan_rebuilding(
-      holdings, {sites_, targets_, can_own, can_send, goal, aim_.most_kept, roomy_, even_.racks},
-      shard.rank.value);
-  if (!plan) return false;
+  if (const std::optional<Placement> plan = plan_for(WriteClass::other)) {
+    Loads loads;
+    add_loads(loads, *plan, holdings.sound, shard.bytes);
+    if (in_flight_.overfilled_by(loads, room_for(holdings, WriteClass::other)).empty())
+      return carry_out(dataset, shard, holdings, *plan, WriteClass::other);
+    look_again(dataset, cluster_.now + kDiskReportSeconds);
+  } else {
+    to_move_.insert(dataset.id());
+  }
+  if (protection_at(holdings.sound, sites_).workers > kWorkersOfARescue) return false;
+  const std::optional<Placement> plan = plan_for(WriteClass::rescue);
+  return plan && carry_out(dataset, shard, holdings, *plan, WriteClass::rescue);
+}
 
+bool Repairer::carry_out(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings,
+                         const Placement& plan, WriteClass purpose) {
+  const auto is_up = is_up_in(cluster_);
   // One that has only just gone, or that a new leader has yet to hear, is soon back or lost.
   const auto is_awaited = [&](const NodeName& node) {
     return !is_up(node) &&
-           (node == plan->owner || copy_on(holdings.sound, node) != copy_on(*plan, node));
+           (node == plan.owner || copy_on(holdings.sound, node) != copy_on(plan, node));
   };
-  if (std::ranges::any_of(nodes_of(*plan), is_awaited)) return false;
-  ProtectTask task{dataset.next.manifest.id, shard, shard.placement};
-  task.record.placement = only_where(*plan, [&](const NodeName& node) {
-    return node == plan->owner || (is_up(node) && may_hear(plan->owner, node));
+  if (std::ranges::any_of(nodes_of(plan), is_awaited)) return false;
+  Worker& owner = cluster_.workers.at(plan.owner);
+  ProtectTask task{dataset.id(), shard, shard.placement};
+  task.purpose = purpose;
+  task.record.placement = only_where(plan, [&](const NodeName& node) {
+    return node == plan.owner || (is_up(node) && may_hear(owner, cluster_.workers.at(node)));
   });
-  begin(cluster_.workers.at(plan->owner), dataset, std::move(task), *plan);
+  if (!begin(owner, dataset, std::move(task), plan)) return true;
+  Loads loads;
+  add_loads(loads, plan, holdings.sound, shard.bytes);
+  in_flight_.add(loads);
   return true;
 }
 
@@ -379,11 +436,11 @@ bool Repairer::check(Dataset& dataset, const ShardRecord& shard, const Placement
   return false;
 }
 
-void Repairer::begin(Worker& runner, Dataset& dataset, ProtectTask task, const Placement& planned) {
-  if (!has_room_for(runner, task.record)) {
+bool Repairer::begin(Worker& runner, Dataset& dataset, ProtectTask task, const Placement& planned) {
+  if (!can_take_task(runner, task.record)) {
     waiting_[runner.name()].insert(task.dataset);
     look_again(dataset, cluster_.now + kHeartbeatSeconds);
-    return;
+    return false;
   }
   waiting_[runner.name()].erase(task.dataset);
   add_addresses(cluster_, task.source.value(), task.directory);
@@ -396,6 +453,7 @@ void Repairer::begin(Worker& runner, Dataset& dataset, ProtectTask task, const P
   dataset.repairs[task.record.rank] = {runner.name(), id};
   runner.repairs[id] = {id, std::move(task)};
   cluster_.to_order.insert(runner.name());
+  return true;
 }
 
 void Repairer::take_report(Worker& worker, const RepairReport& report) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/leader/data/scrub.hpp"
+#include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/state/cluster.hpp"
 #include "saving/rebuilding.hpp"
 
@@ -9,7 +10,8 @@ namespace millrace::leader {
 
 class Repairer {
  public:
-  explicit Repairer(Cluster& cluster) : cluster_(cluster), scrubber_(cluster) {}
+  explicit Repairer(Cluster& cluster)
+      : cluster_(cluster), scrubber_(cluster), in_flight_(cluster) {}
 
   // Measures each dataset's protection, and sets workers to rebuild or check its shards.
   void on_tick();
@@ -17,25 +19,44 @@ class Repairer {
   void take_report(Worker& worker, const RepairReport& report);
 
  private:
+  // In look-ups of a name.
+  static constexpr Index kWorkOfASurvey = 6;  // for each copy of a shard that is troubled
+  static constexpr Index kWorkOfAShard = 200;
+
   struct Aim {
     Protection best;  // that the sites that are not drained allow
     Protection most_kept;
+    bool is_stretched = false;  // even shares would give fewer racks
   };
 
   bool update_nodes();
   void watch_heartbeats();
   void update_room();
-  // For the data of a job that has had so many racks.
-  Aim aim_for(Index had);
+  Aim aim_for(const Dataset& dataset);
   void inspect(Dataset& dataset);
   bool can_go_on(Dataset& dataset, Rank rank) const;
   Protection goal_for(const Placement& placement) const;
+  bool must_leave(const Holdings& holdings) const;
+  bool needs_a_plan(const Holdings& holdings) const;
+  // Whether a task may count on the worker, and whether one on `owner` may call it.
+  bool is_fit(const Worker& worker) const;
+  bool may_hear(const Worker& owner, const Worker& worker) const;
+  std::function<Index(const Worker&)> room_for(const Holdings& holdings, WriteClass purpose) const;
+  Means means_for(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings,
+                  WriteClass purpose);
+  // A *move* gives a new code to those of a dataset's shards that their own cannot protect.
+  void tend_moves();
+  void plan_move(Dataset& dataset);
+  void advance_move();
   // Each of these returns whether it has dealt with the shard for now.
   bool rebuild(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings);
+  bool carry_out(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings,
+                 const Placement& plan, WriteClass purpose);
   bool adopt_strays(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings);
   bool check(Dataset& dataset, const ShardRecord& shard, const Placement& placement,
              const std::vector<NodeName>& wanted);
-  void begin(Worker& runner, Dataset& dataset, ProtectTask task, const Placement& planned);
+  // False if the runner is busy. The dataset is then looked at again.
+  bool begin(Worker& runner, Dataset& dataset, ProtectTask task, const Placement& planned);
 
   Cluster& cluster_;
   Scrubber scrubber_;
@@ -49,14 +70,29 @@ class Repairer {
   std::vector<NodeName> overdue_;
   double overdue_due_ = 0;
   std::vector<StorageNode> up_;
-  Sites sites_;  // up, or only just lost
-  std::vector<NodeName> targets_;
-  std::vector<NodeName> roomy_;  // of those
-  Protection even_;              // what even shares on the sites that are not drained give
+  Sites sites_;                       // up, or only just lost
+  std::vector<StorageNode> staying_;  // of those, the ones that are not drained
+  Targets targets_;
+  std::vector<StorageNode> with_room_;  // the targets that have some above their floors
+  Targets roomy_;                       // the same
+  InFlight in_flight_;
+  double moves_from_ = 0;
+  bool are_moves_held_ = false;
+  std::set<DatasetId> to_move_;
+  DatasetId moving_;
+  std::map<Rank, Placement> move_;  // of its shards that have yet to begin
   std::map<Index, Aim> aims_;
   Aim aim_;                                          // for the dataset that is being inspected
   std::map<NodeName, std::set<DatasetId>> waiting_;  // for a busy worker
 };
+
+// Damaged copies may give every chunk between them, but a disk that has no files gives none.
+bool is_worth_reading(const Cluster& cluster, const Dataset& dataset, const ShardRecord& shard);
+// Whether the worker can be asked for one more repair.
+bool can_take_task(const Worker& worker, const ShardRecord& shard);
+// Each change of its record must be stored before the next is planned.
+bool is_being_stored(const Cluster& cluster, const Dataset& dataset);
+void look_again(Dataset& dataset, double at);
 
 // What keeps a dataset from being read, as the end of a sentence about it. Nothing if a try might
 // succeed.

@@ -3,18 +3,20 @@
 #include <unordered_set>
 
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/needs.hpp"
+#include "cluster/leader/data/goal.hpp"
 #include "cluster/leader/data/reach.hpp"
 #include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "saving/rebuilding.hpp"
 
 namespace millrace::leader {
 namespace {
 
 // A job is admitted with room for two saves in the wide code, and the widened one takes more.
 constexpr Index kSavesOfAmpleRoom = 3;
-constexpr double kLongestWaitForRoomSeconds = 20;
+constexpr double kWaitForRoomSeconds = 20;
+constexpr double kLongestWaitForRoomSeconds = 60;  // while disks go on filling and emptying
 
 using Nodes = std::vector<StorageNode>;
 using Placements = std::vector<Placement>;
@@ -59,14 +61,14 @@ Nodes holders_for(const Cluster& cluster, const Job& job) {
   // Cluster::storage learns of a drain at the next tick.
   for (const StorageNode& node : storage)
     if (std::ranges::count(all, node.name, &StorageNode::name) == 0) all.push_back(node);
-  const Protection most = strongest(
-      kFullProtection, {0, asked_despite_drains(cluster, racks_had(cluster, job.id)).racks});
+  const Protection most = strongest(kFullProtection, {0, goal_of(cluster, job).racks});
   return is_as_safe(cluster, place_on(cluster, job, storage), place_on(cluster, job, all), most)
              ? storage
              : all;
 }
 
-// A shard in flight starts again when its placement changes, so change only those that must.
+// What a shard has sent keeps its room. So it keeps its code and its other holders, and only the
+// places that it has lost are filled, unless the save would be the weaker for that.
 Placements place_again(const Cluster& cluster, Job& job, const Nodes& nodes) {
   std::unordered_set<std::string_view> usable;
   for (const StorageNode& node : nodes) usable.insert(node.name);
@@ -85,14 +87,31 @@ Placements place_again(const Cluster& cluster, Job& job, const Nodes& nodes) {
     if (Placements on_rest = place_on(cluster, job, rest); is_as_safe(cluster, on_rest, fresh))
       fresh = std::move(on_rest);
 
+  Sites sites;
+  for (const StorageNode& node : up_nodes(cluster)) sites[node.name] = {node.rack};
+  const Targets targets(std::move(rest));
+  const Protection goal = protection_of(fresh, up_nodes(cluster));
   Placements patched = fresh;
   for (std::size_t rank = 0; rank < fresh.size(); ++rank) {
     const Placement& present = job.placements[rank];
-    if (present.owner == fresh[rank].owner &&
-        present.holders.size() >= fresh[rank].holders.size() &&
-        std::ranges::all_of(present.holders, is_usable) &&
-        reaches_all(*job.run->members[rank], present))
+    const Worker& owner = *job.run->members[rank];
+    if (present.owner != owner.name() || depth_of(present) < depth_of(fresh[rank])) continue;
+    const auto serves = [&](const NodeName& name) {
+      return name == owner.name() || (is_usable(name) && !owner.unreached.contains(name));
+    };
+    const Placement rest_of_it = only_where(present, serves);
+    if (rest_of_it == present) {
       patched[rank] = present;
+      continue;
+    }
+    const std::optional<Placement> filled = plan_rebuilding(
+        {rest_of_it, rest_of_it},
+        {sites, targets, [&](const NodeName& name) { return name == owner.name(); },
+         [&](const NodeName&, const NodeName& name, Index) { return serves(name); }, goal},
+        static_cast<Index>(rank));
+    if (filled && filled->data_fragments == present.data_fragments &&
+        std::ranges::count(filled->holders, "") == 0 && protection_at(*filled, sites) >= goal)
+      patched[rank] = *filled;
   }
   return is_as_safe(cluster, patched, fresh) ? patched : fresh;
 }
@@ -136,7 +155,11 @@ bool fit(const Cluster& cluster, const Placements& placements, Index shard_bytes
 bool awaits_room(const Cluster& cluster, const Job& job, const Nodes& nodes) {
   const LiveAttempt& run = *job.run;
   const double waited = cluster.now - run.awaits_room_since.value_or(cluster.now);
-  if (waited >= kLongestWaitForRoomSeconds || !are_only_refused(cluster, job, nodes)) return false;
+  const bool has_time = cluster.storage_basis.disks_are_changing &&
+                        std::ranges::none_of(run.members, &Worker::leaving);
+  if (waited >= (has_time ? kLongestWaitForRoomSeconds : kWaitForRoomSeconds) ||
+      !are_only_refused(cluster, job, nodes))
+    return false;
   const Placements fresh = place_on(cluster, job, nodes);
   const bool may_change_again =
       cluster.storage_basis.disks_are_changing || waited < kDiskReportSeconds;
@@ -170,6 +193,9 @@ void place_saves(Cluster& cluster, Job& job) {
     if (placements[rank.value] == job.placements[rank.value]) continue;
     ++job.placement_changes;
     for (auto& [step, save] : run.saves) {
+      for (const NodeName& holder : job.placements[rank.value].holders)
+        if (copy_on(placements[rank.value], holder) != copy_on(job.placements[rank.value], holder))
+          save.superseded.insert(holder);
       save.shards.erase(rank);
       save.records.erase(rank);
       if (save.unwritten != rank) save.errors.erase(rank);

@@ -1,24 +1,48 @@
-// The one rule for protection that costs room. Data is placed in even shares, and survives as many
-// racks as those do. A worker holds more only so that a job keeps the protection that it has had,
-// and only in *spare* room: that which leaves its disk less than half full.
+// The room that background work may take. Protection beyond full takes a new code or more than even
+// shares only in *spare* room: that which leaves a quarter of the disk's room for copies free.
 #pragma once
 
 #include "cluster/leader/state/cluster.hpp"
 
 namespace millrace::leader {
 
-// After the next save of the job that it computes for.
-bool has_spare_room(const Cluster& cluster, const NodeName& worker);
+Index spare_bytes(const Worker& worker);
 
-// The most that a save which the job keeps has survived. 0 if there is no such job.
-Index racks_had(const Cluster& cluster, const JobId& job);
-
-// What `nodes` can give to the data of a job that has `had` so many racks. Nothing is stretched for
-// racks that even shares will give again, once the workers that are down or full have returned.
-Protection best_with_spare_room(const Cluster& cluster, std::span<const StorageNode> nodes,
-                                Index had, Index cluster_size = 0);
-// What brings a job's new shards on `nodes` up to that, if each may come to `shard_bytes`.
+// What brings a job's new shards on `nodes` up to its goal, if each may come to `shard_bytes`.
 Stretch stretch_for(const Cluster& cluster, const Job& job, std::span<const StorageNode> nodes,
                     Index shard_bytes);
+
+// By worker.
+using Loads = std::map<NodeName, Index>;
+// Adds the bytes of those copies of `plan` that `sound` lacks.
+void add_loads(Loads& loads, const Placement& plan, const Placement& sound, Index shard_bytes);
+
+// The bytes of repairs that have begun too lately to show in the workers' reports.
+class InFlight {
+ public:
+  explicit InFlight(const Cluster& cluster) : cluster_(cluster) {}
+
+  void add(const Loads& loads);
+  // The workers whose disks would have to take more than `room`, with what is in flight.
+  std::set<NodeName> overfilled_by(const Loads& loads,
+                                   const std::function<Index(const Worker&)>& room);
+  bool is_empty();
+
+ private:
+  void age();
+
+  const Cluster& cluster_;
+  std::array<std::unordered_map<std::string, Index>, 2> by_disk_;  // of this period and the last
+  double period_ends_ = 0;
+};
+
+// For shards that are placed as if they were new. Each owner has its shard in `sound`, or takes it.
+struct Recoding {
+  std::vector<Placement> placements;
+  std::set<NodeName> lacks_room_on;  // if so, they fall short of the aim, or there are none
+};
+Recoding place_anew(const Cluster& cluster, std::span<const ShardRecord> sound,
+                    std::span<const NodeName> owners, std::vector<StorageNode> targets,
+                    const Protection& aim, InFlight& in_flight);
 
 }  // namespace millrace::leader

@@ -57,6 +57,11 @@ class Outcome {
         unverified_(result.unverified.begin(), result.unverified.end()),
         failed_(result.failed.begin(), result.failed.end()) {
     if (!result.culprit.empty() && result.culprit != runner.name()) failed_.insert(result.culprit);
+    // A lack of room is no fault of a holder or of its link.
+    for (const NodeName& node : result.full) {
+      failed_.erase(node);
+      care_.avoided.insert(node);
+    }
   }
 
   void take(const Sites& sites) {

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "cluster/leader/crews/shown_steps.hpp"
+#include "cluster/leader/data/eviction.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/queue/making_way.hpp"
@@ -188,6 +189,8 @@ void serve_queue(Round& round) {
     }
     keep_waiting(round.cluster, job, is_displaced(job), reason_to_wait(round, job, open, least));
     if (head != nullptr) continue;
+    if (std::ssize(open) >= least)
+      make_room(round.cluster, [&] { return crew_from(round, job, least, open).has_value(); });
     std::optional<Index> stopped = make_way(round, job, least, open, owes);
     if (!stopped) stopped = take_back_growth(round, job, least, open, owes);
     // Users do not see a rebuild in the queue, and it may have to wait until its own job ends.

@@ -8,6 +8,7 @@
 #include "case/units.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/floors.hpp"
+#include "cluster/leader/data/goal.hpp"
 #include "cluster/leader/data/kept_copies.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
@@ -156,6 +157,7 @@ std::vector<std::string> warnings_of(const Cluster& cluster, const Job& job) {
     warnings.push_back(fmt::format(
         "what was saved up to step {} is not all fully protected, so {} is kept meanwhile",
         record.progress.saved(), name_of(fallbacks.front())));
+  if (auto lack = lack_of_room(cluster, job)) warnings.push_back(std::move(*lack));
   if (record.progress.life.is_live() &&
       record.attempt->machines() < record.spec->wanted - record.spec->left_over)
     warnings.push_back(fmt::format("it has {} of the {} workers that it wants",

@@ -94,6 +94,10 @@ DatasetRecord record_of(const Cluster& cluster, const Job& job, const PendingSav
   if (!is_save) record.follows = job.progress().saved();
   for (const auto& [rank, shard] : is_save ? save.shards : save.records)
     record.manifest.shards.push_back(shard);
+  // A worker that is shown as drained must not be needed again.
+  for (const NodeName& node : save.superseded)
+    if (const Worker* const holder = find(cluster.workers, node); holder && !holder->record.drained)
+      record.copies.add_former_holder(node);
   discount_restarted(cluster, record, save.begun_after);
   return record;
 }

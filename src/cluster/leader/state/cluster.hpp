@@ -125,8 +125,7 @@ struct PendingSave {
   std::set<NodeName> dropped;                     // holders that became unusable meanwhile
   std::optional<double> refused_since;            // its shards fit, but no disk takes a copy
   bool shuns_full_disks = false;                  // no disk takes a copy, so it commits without
-  // The fragments of its earlier tries.
-  std::map<NodeName, std::set<std::pair<Rank, CopyKind>>> superseded;
+  std::set<NodeName> superseded;                  // they may have fragments of its earlier tries
 
   bool is_safe(Rank rank) const {
     return shards.contains(rank) &&
