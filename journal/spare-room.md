@@ -1,5 +1,7 @@
 # Protection that costs room
 
+This is the design of 0.5.0. [The goal no longer depends on room](goal-and-planner.md).
+
 ## The problem
 
 0.4.0 promised a second rack only where racks are of about equal size, but also that no drain and no later save costs protection. It kept the

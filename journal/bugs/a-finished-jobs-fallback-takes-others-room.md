@@ -6,6 +6,7 @@
 
 **Cause.** A fallback is given up only when its own job's saves lack room.
 
-**Fix.** None. The queue would have to know that deleting it lets the other job fit, or it would give up one user's protection on a guess.
+**Fix.** The queue would otherwise give up one user's protection on a guess. So it fits the waiting job again as if those files were gone, and
+[deletes them only if it then fits](../goal-and-planner.md#eviction).
 
-**Test.** `SpareRoom.KnownIssueNoJobWaitsForRoomThatOnlyAnothersSecondRackTakes`, which is expected to fail.
+**Test.** `SpareRoom.NoJobWaitsForRoomThatOnlyAnothersSecondRackTakes`.

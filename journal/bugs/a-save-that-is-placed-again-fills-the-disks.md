@@ -22,5 +22,6 @@ A leaner code did not help. Deleting the abandoned fragments was not built: a ho
 
 **Cost.** On tight disks, a save that meets a disk which stays full is 5 to 20 s later.
 
-**Still open.** Disks that keep changing for longer than the wait still get several codes, as two real runs of two did
-(`SpareRoom.KnownIssueTightDisksThatEmptySlowlyGetASaveInOneCode`). A wait with no bound would stop the saves of a job whose fragments only seem not to fit.
+**Later.** Disks that kept changing for longer than the wait still got several codes, in two real runs of two. The wait now lasts up to 60 s while they do
+(`SpareRoom.TightDisksThatEmptySlowlyGetASaveInOneCode`), and [a save keeps its code](../goal-and-planner.md#a-save-keeps-its-code) where another worker can take a lost place.
+A wait with no bound would stop the saves of a job whose fragments only seem not to fit.

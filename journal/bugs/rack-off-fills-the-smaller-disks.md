@@ -8,6 +8,6 @@
 
 **Fix.** Each disk that gets a fragment of the new code must have [spare room](../spare-room.md), unless full protection hangs on it.
 
-**Test.** `SpareRoom.NothingIsCodedAnewOntoTheDisksThatAreHalfFull`.
+**Test.** `SpareRoom.NothingIsCodedAnewOntoTheDisksWithoutSpareRoom`.
 
 **Cost.** With under 13 such disks, the data survives fewer than six workers until the rack is back.

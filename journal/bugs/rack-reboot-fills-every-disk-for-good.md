@@ -9,6 +9,6 @@
 **Fix.** Beyond full protection, data is coded anew only while most disks have more room than data. `node remove` then waits only for full
 protection. [The old fragments go](replaced-copies-keep-their-room.md) once the workers are back.
 
-**Test.** `WideCode.DataIsCodedAnewBeyondFullProtectionOnlyIfDisksAreHalfFree`.
+**Test.** `WideCode.DataIsCodedAnewBeyondFullProtectionOnlyInSpareRoom`.
 
 **Cost.** On fuller disks, data survives three to five losses while only 18 to 20 workers of a large cluster are up.

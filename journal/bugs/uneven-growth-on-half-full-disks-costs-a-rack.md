@@ -6,6 +6,7 @@
 
 **Cause.** Only [spare room](../spare-room.md) is used for more than even shares, and retention asks for no more than the workers could give.
 
-**Fix.** None. A fallback would stay for good, on the very disks that lack room. Placing new saves on the old workers alone might keep the rack, and has not been built.
+**Fix.** [Room has no part in the goal](../goal-and-planner.md), so the safer save stays and `status` names the disks. That had been rejected, since the fallback would stay for good
+on the very disks that lack room. It now goes when a job needs that room. Room is also spare up to three quarters of a disk.
 
-**Test.** `SpareRoom.KnownIssueUnevenGrowthOnDisksOverHalfFullCostsNoRack`, which is expected to fail.
+**Test.** `SpareRoom.UnevenGrowthOnDisksOverHalfFullCostsNoRack` and `WithoutAnySavesHaveEvenSharesAndTheSaferOneStaysUntilThereIsSome`.

@@ -1,0 +1,70 @@
+# A goal that room cannot lower, and repairs without a search
+
+## The problem
+
+In 0.5.0, nine functions said how safe data must be, and [several asked the disks](spare-room.md). The work towards the goal used the room on which the goal rested, so
+[a drain lowered its own goal](bugs/a-drain-that-fills-disks-past-half-costs-a-rack.md), and [growth cost a rack with no fallback](bugs/uneven-growth-on-half-full-disks-costs-a-rack.md).
+Repairs counted no bytes that were on their way, and [filled the disks](bugs/a-drain-after-growth-fills-the-disks.md).
+
+Both cures had been tried, and had worked, but the planner then stalled: one test went from 0.6 s to over 25, and another was stopped after nine minutes. For each shard that could not move it weighed every
+way to leave, every code and seven owners, again and again. So the planner had to change first.
+
+## The goal
+
+`data/goal.hpp` has it. It follows from the roster and from the racks that a job's saves have had, which were already stored, so no format changed.
+`aim_on` says how much of it a set of workers is to give now. Neither looks at a disk.
+
+Two wrong guesses were caught by tests. Drained workers cannot count only for racks: a fallback then went while the draining workers still gave the third loss
+(`WeakSaves.TheSafeOneIsKeptWhileSomeWorkersAreDownAndOthersDraining`). And a new leader takes a worker that is down for one that has only just gone, so
+it coded a save anew for a rack that hung on that worker. A new code is now chosen from the workers that are up.
+
+## The code in closed form
+
+A shard survives r racks if its owner's and any r - 1 others hold at most its parity count m. So each other rack may hold m / (r - 1) fragments, and the remainder gives some of them one more.
+The sum over the racks, less m, is the most data fragments. That replaces a trial placement of a shard on every worker for each count of racks, and a descent through the codes for each shard.
+
+## Fills and moves
+
+| | Fill | Move |
+| --- | --- | --- |
+| What | Empty places of one shard, and copies on workers that leave or in crowded racks | A new code for all the shards of a dataset that their own cannot protect |
+| Chosen by | Lots among racks that have less than their part, for one owner | `place_shards`, as for a new save |
+| Room | Above the floor, less what has begun in the last 5 to 10 s | All of it must fit in spare room |
+| When | At once | One dataset at a time, and 5 s after the workers change, since drains come in groups |
+
+A shard still narrows its code by itself where full protection hangs on that. So a small cluster can be drained piece by piece, and a rescue never waits for a dataset's turn.
+Only a shard that survives at most one more loss may take the floor. With "up to full protection", any one loss on tight disks could stop a running job's saves.
+
+The drain of 10 among 37 workers, which had not ended in 25 s, takes 1.4 s in the simulation with both cures.
+
+BENCH
+
+## How much room is spare
+
+| Limit | Outcome |
+| --- | --- |
+| Half, as in 0.5.0 | Passes the old tests unchanged. But with a goal that stays, disks three fifths full would keep a fallback, and block drains, beside plenty of room |
+| All above the floor | By arithmetic, the test's drain takes disks from 45% to 95% or more until the old fragments go. The floor protects running jobs, but no new one could start. Not built |
+| **Three quarters** | Chosen. It is also the share of a disk that a job may keep |
+
+At first, moving a fragment to an emptier rack counted as a fill. The repairer then took every new save that had been denied spare room, and stretched it with the room above the floor. Such fills now need spare room too.
+
+Replaced copies used to go only once the workers that stay met the goal. With a second drain waiting for their room, that would never be. Workers that are draining now count, since they keep their copies.
+
+## A save keeps its code
+
+Placing a shard again shifted all its holders along the ring, so each got another fragment beside the first. Now only the lost place is filled, by the repairer's planner.
+
+Deleting the fragments of an abandoned try before the next was not built. An owner that has missed the change may still report the old placement as sound, and a new leader could choose that placement again
+and commit it without its fragments. It needs the owner's acknowledgement first. Instead their holders are recorded as former ones, so those fragments go like any replaced copies.
+
+## Eviction
+
+`data/eviction.hpp` has the order. The caller passes the test by which its job waits, which for the queue is the fitting of a crew. It is run with the files' bytes credited to their disks, so no rule
+about room is written twice. A first turn lets replaced copies go, and fallbacks follow 10 s later, only if the job then fits.
+
+## What it costs
+
+The code did not shrink. The search and six ways to state the goal went, but the counting of bytes, moves, eviction and the warning are new.
+A dataset that is blocked is still looked at every 30 s, since a failed link lapses without an event.
+A move needs room for a whole dataset's new fragments beside its old ones, so a save that takes over about two fifths of the disks cannot get a new code for a further rack.
