@@ -51,6 +51,17 @@ TEST(Drains, NoneCostsAFinishedJobAWorkerOrItsRack) {
   }
 }
 
+TEST(Drains, BothWorkersOfAClusterCanBeReplacedAtOnce) {
+  World world(2, 1);
+  world.run_until(world.submit(small_case(1, 10)), "finished", 30);
+  world.run_for(30);
+  for (Index more = 0; more < 2; ++more) world.machines.add();
+  world.run_for(2);
+  for (const char* name : {"w0000", "w0001"}) world.ask("drain", name);
+  world.run_until(
+      [&] { return state_of(world, 0) == "drained" && state_of(world, 1) == "drained"; }, 30);
+}
+
 TEST(Drains, OneThatALostSaveHoldsUpNamesTheJob) {
   World world(6, 1);
   world.run_until(world.submit(small_case(1, 10)), "finished", 30);

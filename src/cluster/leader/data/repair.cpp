@@ -329,8 +329,10 @@ Means Repairer::means_for(Dataset& dataset, const ShardRecord& shard, const Hold
            may_hear(cluster_.workers.at(owner), worker);
   };
   work_left_ -= kWorkOfAPlan;
-  // Workers that are leaving may let it have more than those that stay would.
-  const Protection goal = strongest(goal_for(shard.placement), {kFullProtection.workers});
+  Protection goal = goal_for(shard.placement);
+  // Workers that are leaving may let it have more than those that stay would. But not while new
+  // ones arrive to replace them, or they could never go.
+  if (settled_at_ <= cluster_.now) goal = strongest(goal, {kFullProtection.workers});
   if (purpose == WriteClass::rescue)
     return {sites_, targets_, can_own, can_send, up_to_full(goal), aim_.most_kept};
   return {sites_, roomy_, can_own, can_send, goal, aim_.most_kept};

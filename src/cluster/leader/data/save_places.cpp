@@ -95,23 +95,26 @@ Placements place_again(const Cluster& cluster, Job& job, const Nodes& nodes) {
   for (std::size_t rank = 0; rank < fresh.size(); ++rank) {
     const Placement& present = job.placements[rank];
     const Worker& owner = *job.run->members[rank];
-    if (present.owner != owner.name() || depth_of(present) < depth_of(fresh[rank])) continue;
+    if (depth_of(present) < depth_of(fresh[rank])) continue;
     const auto serves = [&](const NodeName& name) {
-      return name == owner.name() || (is_usable(name) && !owner.unreached.contains(name));
+      return name != owner.name() && is_usable(name) && !owner.unreached.contains(name);
     };
-    const Placement rest_of_it = only_where(present, serves);
+    Placement rest_of_it = only_where(present, serves);
+    rest_of_it.owner = owner.name();  // which may have taken the rank over
     if (rest_of_it == present) {
       patched[rank] = present;
       continue;
     }
-    const std::optional<Placement> filled = plan_rebuilding(
-        {rest_of_it, rest_of_it},
-        {sites, targets, [&](const NodeName& name) { return name == owner.name(); },
-         [&](const NodeName&, const NodeName& name, Index) { return serves(name); }, goal},
-        static_cast<Index>(rank));
-    if (filled && filled->data_fragments == present.data_fragments &&
-        std::ranges::count(filled->holders, "") == 0 && protection_at(*filled, sites) >= goal)
-      patched[rank] = *filled;
+    const Placement filled =
+        plan_rebuilding(
+            {rest_of_it, rest_of_it},
+            {sites, targets, [&](const NodeName& name) { return name == owner.name(); },
+             [&](const NodeName&, const NodeName& name, Index) { return serves(name); }, goal},
+            static_cast<Index>(rank))
+            .value_or(rest_of_it);
+    if (filled.data_fragments == present.data_fragments &&
+        std::ranges::count(filled.holders, "") == 0 && protection_at(filled, sites) >= goal)
+      patched[rank] = filled;
   }
   return is_as_safe(cluster, patched, fresh) ? patched : fresh;
 }
