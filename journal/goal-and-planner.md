@@ -17,6 +17,8 @@ way to leave, every code and seven owners, again and again. So the planner had t
 Two wrong guesses were caught by tests. Drained workers cannot count only for racks: a fallback then went while the draining workers still gave the third loss
 (`WeakSaves.TheSafeOneIsKeptWhileSomeWorkersAreDownAndOthersDraining`). And a new leader takes a worker that is down for one that has only just gone, so
 it coded a save anew for a rack that hung on that worker. A new code is now chosen from the workers that are up.
+A third showed only on real workers. Two were added to a cluster of two, and the old ones drained at once. The data first widened onto all four, so the drains could never end
+(`Drains.BothWorkersOfAClusterCanBeReplacedAtOnce`).
 
 ## The code in closed form
 
@@ -37,7 +39,17 @@ Only a shard that survives at most one more loss may take the floor. With "up to
 
 The drain of 10 among 37 workers, which had not ended in 25 s, takes 1.4 s in the simulation with both cures.
 
-BENCH
+`copies_benchmark` loses one rack of 10,000 workers, under a save with a shard on each. These are the leader's processor seconds until every shard that was hit has its task, in one run
+on a busy machine and one on cores that it shared with tests. The old planner was not measured in this way.
+
+| Rack | Shards hit | Ticks | Seconds |
+| --- | --- | --- | --- |
+| 20 | 420 | 2 | 0.11; 0.16 |
+| 40 | 840 | 2 | 0.09; 0.18 |
+| 400 | 8,400 | 18 | 1.07; 1.6 |
+| 2,000 | 10,000 | 22 | 0.84; 1.7 |
+
+Over a third of that is spent in looking workers up by name, so numbering them is the next step.
 
 ## How much room is spare
 
@@ -53,7 +65,7 @@ Replaced copies used to go only once the workers that stay met the goal. With a 
 
 ## A save keeps its code
 
-Placing a shard again shifted all its holders along the ring, so each got another fragment beside the first. Now only the lost place is filled, by the repairer's planner.
+Placing a shard again shifted all its holders along the ring, so each got another fragment beside the first. Now only the lost place is filled, by the repairer's planner. A rank that is taken over keeps its holders too.
 
 Deleting the fragments of an abandoned try before the next was not built. An owner that has missed the change may still report the old placement as sound, and a new leader could choose that placement again
 and commit it without its fragments. It needs the owner's acknowledgement first. Instead their holders are recorded as former ones, so those fragments go like any replaced copies.
@@ -65,6 +77,6 @@ about room is written twice. A first turn lets replaced copies go, and fallbacks
 
 ## What it costs
 
-The code did not shrink. The search and six ways to state the goal went, but the counting of bytes, moves, eviction and the warning are new.
+The code was meant to shrink by a quarter, and grew from 3,600 lines to 4,200. The search and six ways to state the goal went, but the counting of bytes, moves, eviction and the warning are new.
 A dataset that is blocked is still looked at every 30 s, since a failed link lapses without an event.
 A move needs room for a whole dataset's new fragments beside its old ones, so a save that takes over about two fifths of the disks cannot get a new code for a further rack.

@@ -248,11 +248,10 @@ void stretch_all(const Census& census, const Stretch& stretch, std::span<const N
   Code code{census.most_data_fragments(parity, stretch.racks), parity};
   if (code.data < kWideCode.data) code.data = std::min(code.data, kWidenedCode.data);
   if (code.data < 1) return;
-  const auto most =
-      static_cast<double>(2 * kMostLopsided * (1 + std::ssize(owners) / census.size()));
+  const Index most = 2 * kMostLopsided * ceil_div(std::ssize(owners), census.size());
   std::vector<double> room(census.size());
   for (Index node = 0; node < census.size(); ++node)
-    room[node] = std::min(stretch.room(census.name(node)), most);
+    room[node] = std::min(stretch.room(census.name(node)), static_cast<double>(most));
   for (const NodeName& name : owners)
     if (const Index owner = census.find(name); owner != kAbsent) --room[owner];
   for (const HolderChoice& choice : choices)
