@@ -2,7 +2,6 @@
 
 #include "cluster/leader/data/cover.hpp"
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/data/eviction.hpp"
 #include "cluster/leader/data/goal.hpp"
 #include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/save_points.hpp"
@@ -274,12 +273,6 @@ void give_up_for_room(Cluster& cluster, Job& job, const SavePoint& fallback) {
 
 void make_room_for_saves(Cluster& cluster, Job& job) {
   const Index bytes = disk_bytes_of_a_save(cluster, job);
-  if (job.run)
-    make_room(cluster, [&] {
-      return std::ranges::all_of(job.run->members, [&](const Worker* member) {
-        return room_on(*member, WriteClass::save) >= bytes;
-      });
-    });
   drop_fallbacks(cluster, job, [&](const SavePoint& fallback) {
     Dataset* const dataset = fallback.save ? find_committed(cluster, *fallback.save) : nullptr;
     if (dataset == nullptr || dataset->next.kept || !is_only_in_reserve(cluster, *dataset))

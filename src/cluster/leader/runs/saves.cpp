@@ -2,6 +2,7 @@
 
 #include "cluster/leader/crews/shown_steps.hpp"
 #include "cluster/leader/data/datasets.hpp"
+#include "cluster/leader/data/eviction.hpp"
 #include "cluster/leader/data/fallback.hpp"
 #include "cluster/leader/data/joins.hpp"
 #include "cluster/leader/data/save_places.hpp"
@@ -300,8 +301,14 @@ void watch_saves(Cluster& cluster, Job& job) {
     return;
 
   job.held_up_since = job.held_up_since.value_or(save.since);
-  if (lacks_room && is_filled_by_copies(*run.members[rank.value], run.estimate.save_disk_bytes))
+  if (lacks_room && is_filled_by_copies(*run.members[rank.value], run.estimate.save_disk_bytes)) {
+    make_room(cluster, [&] {
+      return std::ranges::all_of(run.members, [&](const Worker* member) {
+        return room_on(*member, WriteClass::save) >= run.estimate.save_disk_bytes;
+      });
+    });
     make_room_for_saves(cluster, job);
+  }
   if (!hung && !save.unwritten && run.awaits_room_until) return;
   if (!hung && turns_from_full_disks(cluster, run, save)) return;
   if (required || !run.save_trouble.empty()) name_unwritable(cluster, run, rank, save.since);
