@@ -5,6 +5,7 @@
 #include "analysis/statistics/convergence.hpp"
 #include "base/json.hpp"
 #include "case/drives.hpp"
+#include "case/timetables.hpp"
 #include "planning/planner.hpp"
 
 namespace millrace::inline planning {
@@ -18,6 +19,15 @@ double widest_cell(const Case& settings) {
   const FlowSettings& flow = settings.flow;
   const double viscous_time = flow.viscosity / std::pow(greatest_friction_velocity(settings), 2);
   return 2 * std::abs(flow.rotation[2]) * viscous_time > 0.003 ? 4 : 8;
+}
+
+// Such an average is of one stage of the flow, and a longer one would be of another.
+bool changes_while_averaged(const Case& settings) {
+  bool changes = false;
+  for_each_table(settings, [&](std::string_view /*key*/, const Polyline& table) {
+    changes |= table.within(*settings.statistics.start_time, *settings.time.end_time).varies();
+  });
+  return changes;
 }
 
 }  // namespace
@@ -41,8 +51,9 @@ Resolution resolution_of(const Case& settings) {
 std::optional<double> expected_turnovers(const Case& settings) {
   const auto &from = settings.statistics.start_time, &to = settings.time.end_time;
   const double speed = settings.flow.expected_friction_velocity;
-  if (!from || !to || settings.time.until_converged || speed == 0) return std::nullopt;
-  return std::max(*to - *from, 0.0) * speed;
+  if (!from || !to || *to <= *from || settings.time.until_converged || speed == 0)
+    return std::nullopt;
+  return (*to - *from) * speed;
 }
 
 std::vector<std::string> resolution_warnings(const Case& settings) {
@@ -77,7 +88,8 @@ std::vector<std::string> resolution_warnings(const Case& settings) {
     warnings.push_back(fmt::format(
         "the box is {:.0f} by {:.0f} wall units, and turbulence dies out below about 350 by 100",
         plus.lx, plus.lz));
-  if (const auto span = expected_turnovers(settings); span && *span < kFewestTurnovers)
+  if (const auto span = expected_turnovers(settings);
+      span && *span < kFewestTurnovers && !changes_while_averaged(settings))
     warnings.push_back(fmt::format(
         "the average spans {:.1f} eddy turnovers, and error bars need {}; end after time {:.0f}",
         *span, kFewestTurnovers,
