@@ -70,7 +70,7 @@ take_parts() {
     if (set -C && : > "$round/$part.taken") 2> /dev/null; then
       has_taken=1 outcome="done"
       remarks=$(until_a_part_fails "$round" millrace "${@:3}" --part "$part/$count" 2>&1 \
-        > "$round/$part.said") || outcome=failed
+        > "$round/$part.said") || remarks=${remarks:-"part $part of $3 ended with status $?"} outcome=failed
       [[ -z $remarks || $remarks == *"waits for the pack's other parts"* ]] || say "$remarks"
       : > "$round/$part.$outcome"
     elif ((has_taken)); then

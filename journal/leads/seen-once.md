@@ -10,3 +10,9 @@
 - Under AddressSanitizer on an overloaded machine, `listens_on_loopback` failed once and `honour_no_right_of_a_removed_user` three times, with no report from
   the sanitizer. Both pass without it. A guess at the first is that `/proc/net/tcp` changed as it was read.
 - An idle worker stayed `draining` for 30 to 75 s, and `nodes` gave no reason. `cluster rekey` once waited over 60 s while drained workers were removed and came back.
+
+## A part of Slurm's last pack counted as failed
+
+At a load of 100, `test_sigterm_gives_a_pack_of_every_step_by_parts` saw every part packed twice. Part 1 had printed that it was packed, and 4 ms later the script
+marked it as failed, with no message and no crash in the kernel's log. The script then packed again, so nothing was lost. The cause is not known: bash's `wait` may have lost
+the status. The script now prints the status of a part that fails in silence.
