@@ -44,6 +44,11 @@ struct Observers::State {
         });
   }
 
+  Flow to_record(Flow flow) const {
+    if (records_lagging_p) flow.p_weight = 0;
+    return flow;
+  }
+
   const Case settings;
   Team& team;
   Sampler sampler{settings, team};
@@ -57,6 +62,7 @@ struct Observers::State {
   Reduction worst_place{team, Reduction::Over::job, Reduction::To::all, 0, 2};
   std::vector<Shortfall> shortfalls;  // behind the last `convergence`
   bool was_rounded = true;
+  bool records_lagging_p = false;
   bool records_given = false;
   bool ends_job = false;
 };
@@ -76,9 +82,12 @@ double Observers::output_until(const Flow& flow) const {
   return state_->was_rounded ? with_rounding(flow.time) : flow.time;
 }
 
+void Observers::record_lagging_p() { state_->records_lagging_p = true; }
+
 void Observers::begin(const Flow& flow) {
   state_->records_given = false;
-  state_->recorder_guard.change([&] { state_->recorder.begin(flow, output_until(flow)); });
+  state_->recorder_guard.change(
+      [&] { state_->recorder.begin(state_->to_record(flow), output_until(flow)); });
   state_->was_rounded = true;
 }
 
@@ -93,7 +102,7 @@ void Observers::observe(const Flow& flow) {
                      state_->convergence().converged;
   state_->recorder_guard.change([&] {
     if (std::exchange(state_->records_given, false)) state_->recorder.clear();
-    state_->recorder.observe(flow);
+    state_->recorder.observe(state_->to_record(flow));
   });
 }
 

@@ -31,6 +31,9 @@ class Observers {
   // The time up to which the restored flow has had its output. Call it before `begin`.
   double output_until(const Flow& flow) const;
 
+  // Planes and probes then have the solver's own p, as those of releases up to 0.5.0 do.
+  void record_lagging_p();
+
   // Call before the first step.
   void begin(const Flow& flow);
   // Call after every step.

@@ -81,6 +81,7 @@ Run::Run(const SolverLaunch& launch, Team& team, WorkerLine& worker)
       observers_(settings_, team),
       verdict_(team, Reduction::Over::job, Reduction::To::all, 0, 1) {
   simulation_.excuse_until(launch.assignment.excused_until);
+  if (launch.assignment.records_lagging_p) observers_.record_lagging_p();
 }
 
 void Run::step_on(PeerLinks& links) try {

@@ -9,7 +9,7 @@ MILLRACE_JSON(Break, saved_step, saved_time, step, time)
 MILLRACE_JSON(LostShard, dataset, checksum)
 MILLRACE_JSON(Assignment, lost_shards, id, rank, settings, layout, peers, save, start, directory,
               gap, shown, on_trial, shown_sizes, joined, predecessor, conversion, excused_until,
-              needs_new_solver)
+              needs_new_solver, records_lagging_p)
 MILLRACE_JSON(Takeover, number, successors, then_saves)
 MILLRACE_JSON(Rehearsal, job, settings, layout)
 MILLRACE_JSON(SaveTiming, to_commit, lost)

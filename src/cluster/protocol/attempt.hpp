@@ -59,8 +59,9 @@ struct Assignment {
   std::optional<Conversion> conversion;  // of `start`, if that is another job's save
   // Written under these ids in place of the attempt's own, and only with these checksums.
   std::vector<LostShard> lost_shards;
-  Step excused_until{-1};         // the solver ignores an inexact Alarm of a step up to this one
-  bool needs_new_solver = false;  // a process that served an earlier attempt may be damaged
+  Step excused_until{-1};          // the solver ignores an inexact Alarm of a step up to this one
+  bool needs_new_solver = false;   // a process that served an earlier attempt may be damaged
+  bool records_lagging_p = false;  // as 0.5.0 did, whose planes and probes it is to make again
 };
 
 // Solvers that are ready to take over ranks of a running attempt.

@@ -127,7 +127,8 @@ std::optional<Assignment> assignment_for(const JobSheet& sheet, const Post& post
                         .shown_sizes = task.shown_sizes,
                         .joined = seat.joined,
                         .excused_until = head.excused_until,
-                        .needs_new_solver = head.needs_new_solver};
+                        .needs_new_solver = head.needs_new_solver,
+                        .records_lagging_p = head.records_lagging_p};
   for (const Rank peer : task.layout.reachable(seat.rank))
     assignment.peers[peer] = sheet.meshes().at(peer.value);
   if (seat.is_successor) {

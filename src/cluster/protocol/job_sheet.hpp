@@ -31,6 +31,7 @@ struct SheetHead {
   bool on_trial = false;
   Step excused_until{-1};
   bool needs_new_solver = false;
+  bool records_lagging_p = false;
   std::optional<Break> gap;
 
   // False once the records have moved on, for every rank must be given the same beginning.

@@ -3,6 +3,7 @@
 #include "cluster/leader/crews/shown_steps.hpp"
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/dispatch/letters.hpp"
+#include "cluster/leader/jobs/recipes.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/protocol/flat.hpp"
 
@@ -13,6 +14,7 @@ namespace {
 constexpr double kRefreshGapSeconds = 50e-6;
 // If more are overdue, it is the leader that is new or behind.
 constexpr std::size_t kMostSilent = 32;
+constexpr std::array kReleasesOfLaggingP{"0.3.", "0.4.", "0.5."};  // earlier ones left no recipes
 
 template <class T>
 std::shared_ptr<const Page> page_of(const T& value) {
@@ -45,6 +47,16 @@ std::span<const DatasetId> lost_datasets(const Job& job) {
   return rebuild ? std::span(rebuild->datasets) : std::span<const DatasetId>();
 }
 
+// Whether it is a rebuild of steps that a release up to 0.5.0 computed.
+bool repeats_lagging_p(const Cluster& cluster, const Job& job) {
+  const Job* const served = job.is_rebuild() ? find(cluster.jobs, job.shown_id()) : nullptr;
+  if (served == nullptr) return false;
+  const auto stretch = stretch_after(*served, job.durable->attempt->from);
+  return stretch && std::ranges::any_of(kReleasesOfLaggingP, [&](std::string_view release) {
+           return stretch->recipe->author.arithmetic.build.starts_with(release);
+         });
+}
+
 std::vector<NodeName> silent_workers(const Cluster& cluster) {
   std::vector<NodeName> silent;
   for (const auto& [name, worker] : cluster.workers) {
@@ -66,6 +78,7 @@ SheetHead head_of(const Cluster& cluster, const Job& job, const std::optional<Ma
                  .on_trial = attempt->shown_by.has_value(),
                  .excused_until = progress.inquiry.excused_until,
                  .needs_new_solver = !progress.inquiry.findings.empty(),
+                 .records_lagging_p = repeats_lagging_p(cluster, job),
                  .gap = progress.gap(),
                  .may_begin = is_current && progress.saved() == attempt->from &&
                               attempt->takeovers == 0 && (shared || !beginning(*job.durable)) &&
