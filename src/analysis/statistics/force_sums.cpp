@@ -333,16 +333,13 @@ void add_drag_of_columns(const Flow& flow, const Case& settings, const terms::Te
     const Ground* const ground = wall == terms::kLowerWall ? ground_in(all, where).ground : nullptr;
     // The formula has the pressure's fall across each solid point. The pressure in the ground means
     // nothing, so this sums that by parts, which leaves the pressure on the surface and the same
-    // total. It takes p at the velocity's time, whose mean the export takes away.
+    // total.
     for (Index i = columns.cells.begin; ground != nullptr && i < columns.cells.end; ++i) {
       const auto [behind, own, ahead] = solid_around(*ground, c, j, columns.k, i);
-      const auto pressure = [&](Shift to) {
-        const double stored = flow.p(j, columns.k + to.z, i + to.x);
-        return stored + flow.p_weight * (stored - flow.p_before(j, columns.k + to.z, i + to.x));
-      };
+      const double before = flow.p(j, columns.k + back.z, i + back.x),
+                   after = flow.p(j, columns.k, i);
       into[i - columns.cells.begin] +=
-          aspect_of(grid, c, j) * (pressure({}) * (own + ahead) - pressure(back) * (own + behind)) /
-          2;
+          aspect_of(grid, c, j) * (after * (own + ahead) - before * (own + behind)) / 2;
     }
   }
 }
