@@ -66,6 +66,9 @@ def test_a_pulsation_is_taken_out_of_planes_and_averages_over_any_four_periods(t
     assert local["u_mean_error"].max() < 1e-4
     millrace("export", run.out, "--out", tmp_path / "late", "--from-time", 640.5, "--no-fields")
     late = read_summary(tmp_path / "late")["statistics"]
+    assert 4 < (late["last_time"] - late["first_time"]) / 40 < 4.5
+    with h5py.File(tmp_path / "late" / "statistics.h5") as file:
+        assert np.count_nonzero(file["windows/first_time"][:] >= late["first_time"]) < 16
     assert late["bulk_velocity"] == pytest.approx(1, abs=1e-4)
 
 

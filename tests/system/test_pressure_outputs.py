@@ -2,6 +2,7 @@
 
 import h5py
 import numpy as np
+import pytest
 
 from cluster import millrace, write_case
 
@@ -60,3 +61,24 @@ def test_a_steady_pressure_is_that_of_a_grid_at_rest(tmp_path_factory):
     gaps = {name: np.abs(line - still).max() / np.abs(still).max() for name, line in found.items()}
     # The grid moves 0.3 cells in a step, and half of that would put p out by 12%.
     assert {name: gap for name, gap in gaps.items() if not gap < 0.035} == {}
+
+
+@pytest.mark.xfail(strict=True, reason="the stress takes the lagging p, less the timely p's mean")
+def test_the_stress_on_a_hill_does_not_depend_on_where_it_stands(tmp_path):
+    """The solver's p has an arbitrary constant, which changes from step to step."""
+    def stress(cells):
+        with h5py.File(tmp_path / f"{cells}.h5", "w") as file:
+            file["height"] = np.roll(np.tile(0.25 * np.sin(np.pi * X / LX) ** 2, (4, 1)), cells, 1)
+        case = write_case(
+            tmp_path / "case.toml",
+            grid={"size": [LX, 1.0, 1.0], "cells": [48, 16, 4], "stretch": 0},
+            walls={"top": "free-slip"}, flow={"re_bulk": 500, "frame_velocity": 0.0},
+            initial={"kind": "laminar"}, time={"steps": 8, "dt": 0.01},
+            surface={"path": f"{cells}.h5"},
+            output={"planes": [{"normal": "y", "position": -1.0, "every_steps": 1,
+                                "variables": ["wall_stress_x"]}]})
+        millrace("run", case, "--out", tmp_path / f"at{cells}", "--workers", 1, "--threads", 1)
+        return np.roll(read(tmp_path / f"at{cells}/planes/y_1.h5", "wall_stress_x"), -cells, -1)
+
+    here, there = stress(0), stress(18)
+    assert np.abs(here - there).max() < 1e-7 * np.abs(here).max()

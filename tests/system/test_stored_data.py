@@ -13,6 +13,7 @@ from archives import STORED, STUDIES, as_if_in_place, opened
 from cluster import Cluster, millrace, read_rows, read_summary
 
 RUN, PAUSED, CUT_OFF, QUEUED = "1", "2", "3", "4"
+SERIES = "probes.h5", "planes/x_1.h5", "planes/y_1.h5"
 # These are round-off, or a small difference of large terms, so another build need not repeat them.
 NOISY_COLUMNS = "max_divergence", "energy_residual"
 # 0.1.0 formed these wrongly from the stored sums, or gave errors for runs too short to have any.
@@ -67,14 +68,24 @@ def assert_holds(path, old_path, tolerance, names=None, mended={}):
             np.testing.assert_allclose(new[name], old[name], 0, max(allowed) * scale, err_msg=name)
 
 
-def assert_went_on(path, old_path):
-    """A field or a series, of a job that was stored at step 40. Earlier releases wrote p as it was
-    half a step before, so only the records that they took themselves have the same."""
-    assert_holds(path, old_path, 2e-6, mended={"^p$": 4e-3})
-    with h5py.File(path) as new, h5py.File(old_path) as old:
-        if "step" in old and "p" in old:
-            theirs = old["step"][()] <= 40
-            np.testing.assert_allclose(new["p"][()][theirs], old["p"][()][theirs], 0, 2e-6)
+def assert_went_on(new, stored, *files):
+    """Fields or series, of a job that was stored at step 40. Earlier releases wrote p as it was
+    half a step before, so later steps must have the p of a run that this build made throughout."""
+    anew = stored / "anew"
+    has_our_start = not read_summary(stored / "run")["lineages"][0]["build"].startswith("0.1.0+")
+    if has_our_start and not anew.exists():
+        millrace("run", stored / "long.toml", "--out", anew, "--workers", 4, "--threads", 1)
+    for file in files:
+        assert_holds(new / file, stored / "reference" / file, 2e-6, mended={"^p$": 4e-3})
+        old = datasets(stored / "reference" / file)
+        if "p" not in old:
+            continue
+        with h5py.File(new / file) as ours:
+            p = ours["p"][()]
+        theirs = old["step"] <= 40 if "step" in old else np.full(len(old["p"]), False)
+        np.testing.assert_allclose(p[theirs], old["p"][theirs], 0, 2e-6)
+        if has_our_start:
+            np.testing.assert_allclose(p[~theirs], datasets(anew / file)["p"][~theirs], 0, 2e-6)
 
 
 def assert_same_results(new, old, count):
@@ -164,13 +175,11 @@ def test_a_stored_run_goes_on_as_its_own_build_would_have(stored):
             assert [row[name] for row in rows] == pytest.approx(
                 [row[name] for row in reference], rel=1e-4)
     # The two releases' steps differ by their errors in time.
-    assert_went_on(stored / "run" / "final.h5", stored / "reference" / "final.h5")
+    assert_went_on(stored / "run", stored, "final.h5", *SERIES, "planes/z_1.h5")
     assert_holds(stored / "run" / "statistics.h5", stored / "reference" / "statistics.h5", 1e-7,
                  ["u_mean", "uu", "vv", "ww", "uv", "spectra/x/uu", "budgets/k/production"])
     assert_holds(stored / "run" / "statistics.h5", stored / "reference" / "statistics.h5", 2e-6,
                  ["spectra/x/pp"])
-    for file in "probes.h5", "planes/x_1.h5", "planes/y_1.h5", "planes/z_1.h5":
-        assert_went_on(stored / "run" / file, stored / "reference" / file)
     assert [path.name for path in (stored / "run" / "snapshots").glob("*.h5")] == [
         "step_000000015.h5"]
 
@@ -263,8 +272,7 @@ def test_a_stored_pack_goes_on_as_its_own_build_would_have(study, start_cluster)
         assert [row[name] for row in rows] == pytest.approx(
             [row[name] for row in reference], rel=1e-4), name
     new = cluster.export(job, study / "exported")
-    for file in "final.h5", "probes.h5", "planes/x_1.h5", "planes/y_1.h5":
-        assert_went_on(new / file, study / "reference" / file)
+    assert_went_on(new, study, "final.h5", *SERIES)
     assert_holds(new / "statistics.h5", study / "reference" / "statistics.h5", 1e-7,
                  ["u_mean", "vv", "uv", "scalars/heat/mean", "scalars/heat/variance"])
 
@@ -283,8 +291,7 @@ def test_stored_exports_are_read_and_added_to(study):
     cluster.command("extend", RUN, "--steps", 80)
     cluster.command("archive", RUN, "--out", study / "archive")
     (archived,) = (study / "archive").iterdir()
-    for file in "probes.h5", "planes/x_1.h5", "planes/y_1.h5":
-        assert_went_on(archived / file, study / "reference" / file)
+    assert_went_on(archived, study, *SERIES)
     for part in "1/2", "2/2":
         cluster.export(RUN, study / "parts", "--part", part)
-    assert_went_on(study / "parts" / "final.h5", study / "reference" / "final.h5")
+    assert_went_on(study / "parts", study, "final.h5")

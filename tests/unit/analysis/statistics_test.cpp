@@ -93,18 +93,24 @@ TEST_F(OneSample, VorticityVariancesAreThoseOfTheField) {
   }
 }
 
-TEST_F(OneSample, SpanwiseSpectrumIsThatOfTheField) {
+// They take p as it is saved, which no exported field has.
+TEST_F(OneSample, SpectraAreThoseOfTheField) {
   const Index j = spectra_planes(settings).front();
-  for (Index mode = 1; mode < grid.nz / 2; ++mode) {
-    double energy = 0;
-    for (Index i = 0; i < grid.nx; ++i) {
-      std::complex<double> sum;
-      for (Index k = 0; k < grid.nz; ++k)
-        sum += w(j, k, i) * std::polar(1.0, 2 * std::numbers::pi * mode * k / grid.nz);
-      energy += 2 * std::norm(sum) / static_cast<double>(grid.nz * grid.nz * grid.nx);
+  const auto expect_spectrum = [&](const char* name, Index lines, Index length, const auto& at) {
+    for (Index mode = 1; mode < length / 2; ++mode) {
+      double energy = 0;
+      for (Index line = 0; line < lines; ++line) {
+        std::complex<double> sum;
+        for (Index n = 0; n < length; ++n)
+          sum += at(line, n) * std::polar(1.0, 2 * std::numbers::pi * mode * n / length);
+        energy += 2 * std::norm(sum) / static_cast<double>(length * length * lines);
+      }
+      expect(name, mode, energy);
     }
-    expect("spectra/z/ww", mode, energy);
-  }
+  };
+  expect_spectrum("spectra/z/ww", grid.nx, grid.nz, [&](Index i, Index k) { return w(j, k, i); });
+  expect_spectrum("spectra/z/pp", grid.nx, grid.nz, [&](Index i, Index k) { return p(j, k, i); });
+  expect_spectrum("spectra/x/pp", grid.nz, grid.nx, plane(p, j));
 }
 
 TEST(Statistics, SpectraSumToTheVariances) {
