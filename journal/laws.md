@@ -31,6 +31,9 @@ condition. The refused pairs are listed, so a slip in an entry cannot excuse it.
 A miss is over the figure's largest value, or over 1. The example of CONTRIBUTING.md was added as it says. Without its entry the tests did not
 build, and with it they passed.
 
+A second trial planted five faults, and the laws caught each: a scalar that moves the costly samples, an average of the lagging p, a branch that
+forgets the walls' phase, a turbine that is not tied in z, and a yawed one that claims to make no cross flow.
+
 ## What they found
 
 - **A passive scalar moved the costly samples,** if its walls had any table. The flow's correlations then changed by 0.3 in a short run.
@@ -46,5 +49,5 @@ fault showed that.
 
 ## What they do not reach
 
-Turbulence, error bars, free steps, exports, and second moments against the fields. Faint features are compared by fields and means only, since
+Turbulence, error bars, free steps, exports, planes and probes, and second moments against the fields. Faint features are compared by fields and means only, since
 what counts as a fluctuation depends on whether a drive may change at all. Verdicts are compared only for single features that settle.
