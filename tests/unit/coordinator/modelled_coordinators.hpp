@@ -7,6 +7,7 @@
 #include <array>
 #include <set>
 #include <stdexcept>
+#include <utility>
 #include <vector>
 
 #include "cluster/coordinator/store/succession.hpp"
@@ -37,12 +38,12 @@ class ModelledCoordinators {
 
   void start(int index) {
     tell("start", index);
-    nodes_[index].is_up = true;
+    if (!std::exchange(nodes_[index].is_up, true)) greet_all(nodes_[index]);
   }
   void stop(int index) {
     tell("stop", index);
     Node& node = nodes_[index];
-    node = {node.name, node.folder, node.backup, node.address};
+    node = {node.name, node.folder, node.backup, node.address, node.side};
     elect();
   }
   void back_up() {
@@ -58,13 +59,26 @@ class ModelledCoordinators {
     stop(index);
     tell(std::array{"keep", "empty", "copy", "back", "snapshot"}.at(static_cast<int>(fate)), index);
     Node& node = nodes_[index];
+    has_lost_disks_ |= fate != Fate::kept;
     if (fate == Fate::emptied) node.folder = {};
     if (fate == Fate::backup || fate == Fate::snapshot) node.folder = node.backup;
     node.folder.is_copy |= fate == Fate::copied || fate == Fate::backup;
   }
 
-  // Returns whether anything happened.
+  // Only those on one side reach each other.
+  void put_on_side(int index, int side) {
+    tell(fmt::format("put on side {}", side), index);
+    nodes_[index].side = side;
+    elect();
+  }
+  void greet(int index, int other) { greet(nodes_[index], nodes_[other]); }
+
+  // Both return whether anything happened.
   bool step(int index) {
+    greet_all(nodes_[index]);
+    return step_on_old_greetings(index);
+  }
+  bool step_on_old_greetings(int index) {
     Node& node = nodes_[index];
     if (!node.is_up) return false;
     const Node before = node;
@@ -91,8 +105,9 @@ class ModelledCoordinators {
 
   // As the message of the first that asks for a restore says. Returns whether one does.
   bool follow_advice() {
-    for (const Node& node : nodes_) {
+    for (Node& node : nodes_) {
       if (!node.is_up) continue;
+      greet_all(node);
       const Decision decision = decide(view_of(node));
       const bool is_refuted = decision.wait == Wait::other_history && has_newest(node) &&
                               !has_newest(named(decision.other));
@@ -109,12 +124,17 @@ class ModelledCoordinators {
   // Returns whether a change was confirmed, which workers allow only if none has been lost.
   bool change() {
     const std::vector<Node*> quorum = confirming();
-    if (quorum.empty() || !has_newest(*quorum.front())) return false;
+    if (quorum.empty()) return false;
+    require(has_newest(*quorum.front()) || has_lost_disks_, "a quorum lacks a confirmed change");
+    if (!has_newest(*quorum.front())) return false;
     tell("change");
+    // Or there would be two leaders.
+    require(quorum.front()->folder.record.epoch >= newest_.epoch, "an earlier epoch goes on");
     newest_ = {quorum.front()->folder.record.epoch, LastChange::kFromHead, 0, ++changes_};
     for (Node* node : quorum) node->folder.log->push_back(newest_);
     for (int second = 0; second < 2; ++second)
-      for (Node* node : quorum) node->folder.record = after_ageing(view_of(*node));
+      for (Node* node : quorum)
+        greet_all(*node), node->folder.record = after_ageing(view_of(*node));
     for (const Node* node : quorum) seen_by_workers_[node->name] = node->folder.record.age;
     return true;
   }
@@ -128,7 +148,8 @@ class ModelledCoordinators {
 
   // All are started, and the administrator does only what the messages say.
   void recover() {
-    for (int index = 0; index < count(); ++index) start(index);
+    for (int index = 0; index < count(); ++index) nodes_[index].side = 0, start(index);
+    elect();
     const bool exists = std::ranges::any_of(nodes_, [&](auto& node) { return has_newest(node); });
     settle();
     for (int tries = 0; tries < 2 && follow_advice(); ++tries) settle();
@@ -163,11 +184,13 @@ class ModelledCoordinators {
     Folder folder;
     Folder backup;
     std::string address = "here";
+    int side = 0;
     bool is_up = false;
     bool is_running = false;
     bool in_quorum = false;
     bool has_lapsed = false;  // it has run for a while with no quorum
     std::optional<EpochOrder> order;
+    std::map<std::string, Contender> heard;
     bool operator==(const Node&) const = default;
   };
 
@@ -186,30 +209,39 @@ class ModelledCoordinators {
     return log != nullptr && (newest_ == LastChange{} || std::ranges::count(*log, newest_) > 0);
   }
 
+  Contender greeting_of(const Node& node) const {
+    const DiskRecord& record = node.folder.record;
+    const Log* const log = records_of(node);
+    const LastChange last = log != nullptr ? last_of(*log) : LastChange{};
+    const bool is_known = !node.is_running || node.in_quorum || node.has_lapsed || record.joining;
+    const bool is_vouched_for = node.in_quorum && has_newest(node) && last.epoch == record.epoch;
+    const auto seen = seen_by_workers_.find(node.name);
+    return {
+        .disk = record,
+        .has_records = log != nullptr,
+        .progress = is_known ? std::optional(last) : std::nullopt,
+        .is_copy = node.folder.is_copy,
+        .has_moved = log != nullptr && !record.address.empty() && record.address != node.address,
+        .is_broken = node.has_lapsed && !voters_.at(record.epoch).contains(node.folder.member),
+        .has_witnesses = true,
+        .age_seen_by_workers = seen == seen_by_workers_.end() ? 0 : seen->second,
+        .is_running = node.is_running,
+        .in_quorum = node.in_quorum,
+        .is_vouched_for = is_vouched_for,
+        .order = node.order};
+  }
+  void greet(Node& node, const Node& other) const {
+    if (other.is_up && other.side == node.side)
+      node.heard[other.name] = greeting_of(other);
+    else
+      node.heard.erase(other.name);
+  }
+  void greet_all(Node& node) const {
+    for (const Node& other : nodes_) greet(node, other);
+  }
   Assembly view_of(const Node& own) const {
-    Assembly view{.own = own.name, .coordinators = count()};
-    for (const Node& node : nodes_) {
-      if (!node.is_up) continue;
-      const DiskRecord& record = node.folder.record;
-      const Log* const log = records_of(node);
-      const LastChange last = log != nullptr ? last_of(*log) : LastChange{};
-      const bool is_known = !node.is_running || node.in_quorum || node.has_lapsed || record.joining;
-      const bool is_vouched_for = node.in_quorum && has_newest(node) && last.epoch == record.epoch;
-      const auto seen = seen_by_workers_.find(node.name);
-      view.answering[node.name] = {
-          .disk = record,
-          .has_records = log != nullptr,
-          .progress = is_known ? std::optional(last) : std::nullopt,
-          .is_copy = node.folder.is_copy,
-          .has_moved = log != nullptr && !record.address.empty() && record.address != node.address,
-          .is_broken = node.has_lapsed && !voters_.at(record.epoch).contains(node.folder.member),
-          .has_witnesses = true,
-          .age_seen_by_workers = seen == seen_by_workers_.end() ? 0 : seen->second,
-          .is_running = node.is_running,
-          .in_quorum = node.in_quorum,
-          .is_vouched_for = is_vouched_for,
-          .order = node.order};
-    }
+    Assembly view{own.name, own.heard, count()};
+    view.answering[own.name] = greeting_of(own);
     return view;
   }
 
@@ -228,6 +260,10 @@ class ModelledCoordinators {
         run(node);
         break;
       case Action::join:
+        if (const Node& helper = named(decision.other);
+            helper.side != node.side || !helper.in_quorum ||
+            helper.folder.record.epoch != view.answering.at(helper.name).disk.epoch)
+          return;
         if (node.is_running && folder.record.joining &&
             folder.record.epoch == named(decision.other).folder.record.epoch)
           return catch_up(node, named(decision.other));
@@ -256,7 +292,7 @@ class ModelledCoordinators {
       case Action::pledge:
         tell(fmt::format("({} pledges to {})", node.name, decision.other));
         node.order.reset();
-        commit_to(after_pledge(view, named(decision.other).folder.record.pledge));
+        commit_to(after_pledge(view, view.answering.at(decision.other).disk.pledge));
         break;
       case Action::found:
         found(view, node);
@@ -296,7 +332,10 @@ class ModelledCoordinators {
 
   void found(const Assembly& view, Node& node) {
     tell(fmt::format("({} founds)", node.name));
-    const auto is_reached = [&](const Node& each) { return each.is_up && has_newest(each); };
+    const auto is_reached = [&](const Node& each) {
+      return view.answering.contains(each.name) &&
+             view.answering.at(each.name).progress >= newest_ && has_newest(each);
+    };
     require(has_newest(node) || std::ranges::none_of(nodes_, is_reached),
             "an epoch begins without a change that is within reach");
     require(has_newest(node) || commands_ > 0 || node.order->origin == EpochOrigin::backup,
@@ -313,17 +352,15 @@ class ModelledCoordinators {
 
   // Raft: where most of an epoch's voters run, all of them get the longest log.
   void elect() {
-    std::map<Index, std::vector<Node*>> running;
+    std::map<std::pair<Index, int>, std::vector<Node*>> running;
     for (Node& node : nodes_) {
       node.in_quorum = false;
       const Index epoch = node.folder.record.epoch;
       if (node.is_running && voters_[epoch].contains(node.folder.member))
-        running[epoch].push_back(&node);
+        running[{epoch, node.side}].push_back(&node);
     }
-    int leaders = 0;
-    for (const auto& [epoch, members] : running) {
-      if (2 * members.size() <= voters_[epoch].size()) continue;
-      leaders += 2 * std::ssize(members) > count() ? 1 : 0;
+    for (const auto& [place, members] : running) {
+      if (2 * members.size() <= voters_[place.first].size()) continue;
       Log longest;
       for (const Node* node : members)
         if (node->folder.log->size() > longest.size()) longest = *node->folder.log;
@@ -335,15 +372,14 @@ class ModelledCoordinators {
         node->has_lapsed = false;
       }
     }
-    require(leaders <= 1, "there are two leaders");
   }
 
   // The members of the quorum that is on most disks.
   std::vector<Node*> confirming() {
-    std::map<Index, std::vector<Node*>> quorums;
+    std::map<std::pair<Index, int>, std::vector<Node*>> quorums;
     for (Node& node : nodes_)
-      if (node.in_quorum) quorums[node.folder.record.epoch].push_back(&node);
-    for (const auto& [epoch, members] : quorums)
+      if (node.in_quorum) quorums[{node.folder.record.epoch, node.side}].push_back(&node);
+    for (const auto& [place, members] : quorums)
       if (2 * std::ssize(members) > count()) return members;
     return {};
   }
@@ -356,6 +392,7 @@ class ModelledCoordinators {
   Index changes_ = 0;
   Index clock_ = 0;
   int commands_ = 0;
+  bool has_lost_disks_ = false;
   std::string story_;
 };
 
