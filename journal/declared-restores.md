@@ -52,7 +52,8 @@ None of these was built; each lost on a story.
 ## What testing found
 
 `succession_test.cpp` runs the decisions against a model of etcd. It tries all 1,000 combinations of five fates and a move for three disks, in all six orders of starts, with and without
-waiting for the third, and cuts three kinds of recovery short at each of 30 steps. Random stories cover three and five. Greetings are never stale in the model, and nothing is partitioned.
+waiting for the third, and cuts three kinds of recovery short at each of 30 steps. Random stories cover three and five. Only those have stale greetings and partitions.
+The model assumes that a log's last change is read exactly, that a learner gets its vote at once, and that workers know of every change.
 
 - The model found that three emptied disks beside workers that remember waited for ever with no advice. And in one story of five, a disk with an order stopped and started
   its etcd for ever, because stopping made its partner's last change unknown.
@@ -60,6 +61,12 @@ waiting for the third, and cuts three kinds of recovery short at each of 30 step
   `cluster up` then gave up on a new cluster.
 - A coordinator whose etcd still seemed to have a quorum told clients to give up with "choosing a leader". The answer now carries the advice itself.
 - Three checks were removed in turn. The model missed the one against losing a later change, since it only followed the messages. It now also gives orders to the wrong disks.
+- A coordinator that had missed a restore under 0.5.0, and returned after the upgrade, stopped the working cluster. It remembered the others at their ages from before,
+  and once it had joined their epoch that counted against them. It now forgets those.
+- With one damaged disk and one lost, no command was named, since two seemed sound. And of three copies, a damaged one could be named, and then began an epoch that
+  never ran. A disk whose log cannot be read, or whose etcd keeps stopping, now counts towards no majority and loses a tie. A garbled size in the log had passed for a torn end.
+- With real processes, three and five coordinators were killed, frozen and cut off in the middle of 41 recoveries, while a client had 795 changes confirmed and read
+  them back from each. None was missing.
 
 ## The price, and what is left
 

@@ -117,6 +117,33 @@ def test_a_restore_does_not_wait_for_one_whose_etcd_keeps_stopping(start_cluster
         wait_until(lambda: (200, ["ada"]) in nodes.answers("/v1/users"))
 
 
+@pytest.mark.parametrize("part, are_copies", [
+    ("wal/*.wal", False), ("wal/*.wal", True), ("snap/db", True)])
+def test_a_restore_is_advised_from_records_that_can_be_opened(
+    start_cluster, tmp_path, part, are_copies
+):
+    cluster = start_cluster(workers=1, coordinators=3)
+    cluster.command("user", "add", "ada")
+    with Nodes(cluster) as nodes:
+        damaged, sound, emptied = nodes.coordinators
+        nodes.kill(emptied)
+        shutil.rmtree(nodes.data(emptied))
+        cluster.command("user", "add", "bo")  # so both of the others have the last change
+        nodes.kill(damaged, sound, *nodes.workers)
+        with next(nodes.data(damaged).glob("etcd/member/" + part)).open("r+b") as file:
+            file.write(b"\xff" * 20000)
+        for name in [damaged, sound] * are_copies:
+            nodes.put_back(name, nodes.data(name).rename(tmp_path / name))
+        nodes.start(*nodes.coordinators, *nodes.workers)
+        if part == "snap/db":  # which only its etcd can find out
+            assert wait_until(nodes.advice) == damaged
+            (nodes.data(damaged) / "sole-survivor").touch()
+            wait_until(lambda: nodes.advice() == sound)
+        assert nodes.restore() == sound
+        wait_until(lambda: (200, ["ada", "bo"]) in nodes.answers("/v1/users"))
+        nodes.wait_for_all()
+
+
 def test_slow_disks_lead_if_the_fast_one_cannot_and_otherwise_it_does(start_cluster, sicken):
     cluster = start_cluster(workers=1, coordinators=3)
     with Nodes(cluster) as nodes:

@@ -88,6 +88,10 @@ TEST(EtcdWal, NamesTheLastChangeWhateverFollowsIt) {
   torn.resize(size);
   write_file_durably(file, bytes_of(torn));
   EXPECT_EQ(end_of_wal(site).changed, last);
+
+  // But it never garbles a record's size.
+  write_file_durably(file, bytes_of(torn.replace(0, 8, 8, '\xff')));
+  EXPECT_ANY_THROW(end_of_wal(site));
 }
 
 }  // namespace

@@ -120,27 +120,57 @@ TEST(Succession, TwoOfFiveThatMissedAMoveMakeAQuorumWithOneThatDidNot) {
   }
 }
 
-void tell_a_story(int count, int seed) {
+// Up to 0.5.0, restored disks went on from the ages of their backups.
+TEST(Succession, OneThatMissedARestoreOfAnEarlierReleaseDoesNotTakeTheOthersForOld) {
+  const Contender restored{.disk = {.epoch = 5000, .pledge = 5000, .age = 8}};
+  const Contender late{.disk = {.age = 49, .witnessed = {{"a", 48}, {"b", 49}}}};
+  Assembly view{"c", {{"a", restored}, {"c", late}}, 3};
+  view.answering["c"].disk = after_joining(view, "a");
+  view.answering["b"] = restored;
+  EXPECT_FALSE(is_rolled_back(view, "a"));
+  EXPECT_FALSE(is_rolled_back(view, "b"));
+}
+
+TEST(Succession, ADiskThatCannotBeReadIsNotReliedOn) {
+  const Contender sound{.disk = {.age = 9}, .progress = LastChange{}, .has_witnesses = true};
+  Assembly view{"b", {{"a", sound}, {"b", sound}}, 3};
+  view.answering["a"].is_broken = true;
+  for (const bool has_moved : {false, true}) {
+    view.answering["b"].has_moved = has_moved;
+    EXPECT_EQ(decide(view).wait, Wait::restore);
+    EXPECT_EQ(decide(view).other, "b");
+  }
+}
+
+// With no `fates` but the first, disks only move.
+void tell_a_story(int count, int fates, int seed) {
   std::mt19937 chance(seed);
   const auto below = [&](int end) { return static_cast<int>(chance() % end); };
   ModelledCoordinators all(count);
   for (int event = 0; event < 25; ++event) {
-    const int index = below(count), kind = below(16);
+    const int index = below(count), kind = below(19);
     if (kind < 6)
       all.start(index);
     else if (kind < 7)
       all.stop(index);
     else if (kind < 10)  // a snapshot from between two changes is not known for one
-      all.befall(index, static_cast<Fate>(below(kFates - 1))), all.start(index);
+      all.befall(index, static_cast<Fate>(below(fates))), all.start(index);
     else if (kind < 11)
       all.move(index), all.start(index);
     else if (kind < 12)
       all.back_up();
     else if (kind < 14)
       all.follow_advice();
+    else if (kind < 16)
+      all.put_on_side(index, below(3) / 2);
     else
       all.change();
-    for (int steps = below(8 * count); steps > 0; --steps) all.step(below(count));
+    for (int steps = below(12 * count); steps > 0; --steps) {
+      const int actor = below(count), what = below(3);
+      if (what == 0) all.greet(actor, below(count));
+      if (what == 1) all.step_on_old_greetings(actor);
+      if (what == 2) all.step(actor);
+    }
   }
   all.recover();
 }
@@ -148,7 +178,7 @@ void tell_a_story(int count, int seed) {
 TEST(Succession, ThreeAndFiveRecoverFromRandomStories) {
   const char* const wanted = std::getenv("MILLRACE_SUCCESSION_SEEDS");
   for (int seed = 0; seed < (wanted != nullptr ? std::stoi(wanted) : 1000); ++seed)
-    tell_a_story(seed % 2 == 0 ? 3 : 5, seed);
+    tell_a_story(seed % 2 == 0 ? 3 : 5, seed % 3 == 0 ? 1 : kFates - 1, seed);
 }
 
 }  // namespace

@@ -14,6 +14,7 @@ std::string command_for(const std::string& name) {
 std::string fault_of(const Assembly& view, const std::string& name) {
   const Contender& each = view.answering.at(name);
   if (!each.has_records) return "has no records";
+  if (each.is_broken) return "has damaged records, or an etcd that keeps stopping";
   if (each.disk.age < each.age_seen_by_workers)
     return "is out of date, with records older than those seen by workers";
   if (is_rolled_back(view, name)) return "is out of date";
@@ -30,13 +31,16 @@ std::string ask_for_restore(const Assembly& view, const std::string& latest) {
       faults.push_back(fmt::format("{} {}", name, fault));
   if (faults.empty()) faults.emplace_back("the coordinators' records have gone different ways");
   return fmt::format(
-      "there is no quorum: {}. {}{} goes on from the newest records that they have",
+      "there is no quorum: {}. {}{} goes on from the newest records that they have{}",
       fmt::join(faults, "; "),
       std::ssize(view.answering) == view.coordinators
           ? ""
           : "First start the coordinators that are down, since they may have newer records. If "
             "those are lost or unwanted, ",
-      command_for(latest));
+      command_for(latest),
+      view.answering.at(latest).is_broken
+          ? ". If those cannot be mended, name another, and add --discard-newer"
+          : "");
 }
 
 }  // namespace

@@ -195,15 +195,15 @@ void remove_stamps_but(const Site& site, Index kept) {
 
 bool has_etcd_data(const Site& site) { return fs::exists(etcd_folder(site) / "member" / "wal"); }
 
-LastChange progress_of_records(const Site& site, const DiskRecord& record) try {
+std::optional<LastChange> progress_of_records(const Site& site, const DiskRecord& record) try {
   const LogEnd end = end_of_wal(site);
   const LastChange known = end.changed.or_else(record.progress);
   if (known != LastChange{} || !end.has_earlier_head) return known;
-  if (record.may_be_old) return {.term = end.term, .sequence = end.index};
-  return {record.epoch, LastChange::kFromLog, end.term, end.index};
+  if (record.may_be_old) return LastChange{.term = end.term, .sequence = end.index};
+  return LastChange{record.epoch, LastChange::kFromLog, end.term, end.index};
 } catch (const std::runtime_error& error) {
   spdlog::warn("{}", error.what());
-  return record.progress;
+  return std::nullopt;
 }
 
 std::optional<std::string> lack_of_room(const Site& site) {

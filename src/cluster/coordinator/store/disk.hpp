@@ -23,8 +23,8 @@ Index add_stamp(const Site& site, Index beside);
 void remove_stamps_but(const Site& site, Index kept);
 
 bool has_etcd_data(const Site& site);
-// Exact if etcd has stopped, unless its log is damaged.
-LastChange progress_of_records(const Site& site, const DiskRecord& record);
+// Exact if etcd has stopped. Nothing if its log is damaged.
+std::optional<LastChange> progress_of_records(const Site& site, const DiskRecord& record);
 
 // Nothing if it has room for etcd to begin another log file.
 std::optional<std::string> lack_of_room(const Site& site);

@@ -20,6 +20,7 @@ constexpr int kPaddingShift = 56;
 constexpr Word kHasPadding = 0x80;
 constexpr Word kEntryType = 2, kStateType = 3, kCrcType = 4;
 constexpr std::size_t kSectorBytes = 512;
+constexpr std::size_t kMostRecordBytes = std::size_t{1} << 30;
 // A deposed leader's transactions fail, but are in the log too. It sends only a few.
 constexpr std::size_t kHeadsKept = 100;
 
@@ -79,6 +80,7 @@ bool is_torn(std::string_view file, std::size_t start) {
   if (file.size() - start < sizeof frame) return true;
   std::memcpy(&frame, &file[start], sizeof frame);
   const std::size_t end = start + sizeof frame + frame % (Word{1} << kPaddingShift);
+  if (end - start > kMostRecordBytes) return false;  // its size is damaged
   for (std::size_t at = start + sizeof frame; at < std::min(end, file.size());) {
     const std::size_t next = std::min(end, at / kSectorBytes * kSectorBytes + kSectorBytes);
     if (file.substr(at, next - at).find_first_not_of('\0') == std::string_view::npos)

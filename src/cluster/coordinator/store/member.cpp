@@ -344,16 +344,19 @@ void EtcdMember::examine_itself() {
   } else if (process_ && !has_lapsed) {
     logged_.reset();
   } else if (!logged_) {
-    logged_ = progress_of_records(site_, own.disk);
+    const std::optional<LastChange> read = progress_of_records(site_, own.disk);
+    logged_ = read.value_or(own.disk.progress);
+    if (!process_) has_damaged_log_ = !read;  // a running etcd may be writing it
     // An earlier release's is known by the end of its log, which elections move.
     if (logged_->kind != LastChange::kFromHead && logged_ != own.disk.progress && !process_)
       peers_.store_with(&DiskRecord::progress, *logged_);
   }
   const bool is_dropped = process_ && has_lapsed && !own.disk.joining && membership_.is_dropped();
+  has_damaged_log_ &= !voting_ && !own.disk.joining;
   // etcd stops by itself if its data is damaged.
-  peers_.describe_records(
-      has_records, logged_,
-      rejoins_ || is_dropped || (!voting_ && early_exits_ >= kExitsBeforeJoining));
+  const bool keeps_stopping = !voting_ && early_exits_ >= kExitsBeforeJoining;
+  peers_.describe_records(has_records, logged_,
+                          rejoins_ || is_dropped || has_damaged_log_ || keeps_stopping);
   if (process_ && has_lapsed && has_records && own.disk.address.empty() && !own.disk.joining)
     look_up_address();
 }

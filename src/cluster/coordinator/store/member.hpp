@@ -70,6 +70,7 @@ class EtcdMember {
   std::optional<LastChange> logged_;  // as read from etcd's log, unless that may have grown since
   LastChange joined_at_;              // by its helper, as it last began to join
   bool voting_ = false;
+  bool has_damaged_log_ = false;
   bool is_replaced_ = false;
   bool rejoins_ = false;  // at its next start, or if it is alone, is filled again
   bool has_refilled_ = false;

@@ -28,8 +28,10 @@ struct Judged : Contender {
   bool remembers = false;  // all that it has pledged
   bool is_whole = false;   // moreover, it has all the changes that it ever stored
 
-  bool is_intact() const { return is_whole && has_witnesses; }
+  bool is_readable() const { return is_whole && !is_broken; }
+  bool is_intact() const { return is_readable() && has_witnesses; }
   bool is_sound() const { return is_whole && disk.pledge == disk.epoch && !has_moved; }
+  bool can_vote() const { return is_sound() && !is_broken; }
   bool can_help() const { return is_sound() && in_quorum && !disk.founding; }
 };
 
@@ -90,7 +92,7 @@ class Succession {
     return count([&](const Judged& each) { return each.remembers && each.disk.pledge == epoch; });
   }
   bool can_resume(Index epoch) const {
-    return count([&](const Judged& each) { return each.is_sound() && each.disk.epoch == epoch; }) >=
+    return count([&](const Judged& each) { return each.can_vote() && each.disk.epoch == epoch; }) >=
            majority_;
   }
   bool can_any_resume() const {
@@ -172,7 +174,7 @@ class Succession {
     return found;
   }
   bool needs_help(const Judged& helper) const {
-    if (!own_.is_sound() || own_.is_broken) return true;
+    if (!own_.can_vote()) return true;
     return own_.disk.epoch != helper.disk.epoch && !can_resume(own_.disk.epoch);
   }
   // If workers refute the others, these records may yet be wanted.
@@ -186,7 +188,7 @@ class Succession {
   // No quorum will form unless more coordinators start, or an epoch begins.
   bool is_stuck() const {
     const auto is_under_way = [&](const Judged& each) {
-      return each.order || has_majority_quorum(each) || (each.disk.founding && each.is_sound());
+      return each.order || has_majority_quorum(each) || (each.disk.founding && each.can_vote());
     };
     return most_answer() && !is_new() && !can_any_resume() && count(is_under_way) == 0;
   }
@@ -194,6 +196,7 @@ class Succession {
   // Every confirmed change is on one of any majority of intact disks. Or else every disk answers,
   // and `cluster replace` has moved too many for the rest to make a quorum.
   std::optional<EpochOrigin> origin_without_a_command(const std::string& latest) const {
+    if (view_.answering.at(latest).is_broken) return std::nullopt;
     const Index epoch = view_.answering.at(latest).disk.epoch;
     const auto is_later = [&](const Judged& each) {
       return each.is_intact() && each.disk.epoch > epoch;
@@ -223,8 +226,8 @@ class Succession {
     if (is_new() && !own_.has_records) return Wait::new_cluster;
     if (count(&Judged::is_whole) >= majority_ && own_.is_whole && !own_.has_witnesses)
       return Wait::witnesses;
-    if (knows_the_latest && (count(&Judged::is_whole) < majority_ ||
-                             count(&Judged::is_whole) == count(&Judged::is_intact)))
+    if (const Index readable = count(&Judged::is_readable);
+        knows_the_latest && (readable < majority_ || readable == count(&Judged::is_intact)))
       return Wait::restore;
     return own_.is_sound() ? Wait::majority : Wait::catching_up;
   }
@@ -237,6 +240,9 @@ class Succession {
 
 DiskRecord with_ages_witnessed(const Assembly& view) {
   DiskRecord record = view.answering.at(view.own).disk;
+  // It has missed a restore by an earlier release, at which the ages went back instead of leaping.
+  for (const auto& [name, each] : view.answering)
+    if (each.disk.epoch > std::max(record.pledge, each.disk.age)) record.witnessed.clear();
   for (const auto& [name, each] : view.answering)
     if (name != view.own) record.witnessed[name] = std::max(record.witnessed[name], each.disk.age);
   return record;
@@ -249,7 +255,7 @@ Decision decide(const Assembly& view) { return Succession(view).decide(); }
 std::optional<std::string> latest_of(const Assembly& view) {
   const auto rank = [&](const std::string& name) {
     const Judged each = judge(view, name);
-    return std::tuple(each.progress, each.is_whole, each.disk.epoch);
+    return std::tuple(each.progress, !each.is_broken, each.is_whole, each.disk.epoch);
   };
   std::optional<std::string> latest;
   for (const auto& [name, each] : view.answering) {

@@ -33,7 +33,7 @@ struct Contender {
   std::optional<LastChange> progress;
   bool is_copy = false;
   bool has_moved = false;
-  bool is_broken = false;      // its etcd's data is damaged, or the others have dropped it
+  bool is_broken = false;      // its etcd keeps stopping or is damaged, or has been dropped
   bool has_witnesses = false;  // it has heard whoever would know if it had been rolled back
   Index age_seen_by_workers = 0;
   bool is_running = false;      // its etcd
