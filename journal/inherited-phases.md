@@ -43,7 +43,7 @@ and a grid at rest would need a rule of its own. A grid at rest, or with other c
 
 **Different pulsations.** At first the parent's reached flow was compared with the child's mean drive, as before. That is
 discontinuous: at the crest, an amplitude of 0.501 after one of 0.5 would have divided the field by 1.5. So the child's speed is estimated by the same rule, at the
-inherited phase.
+inherited phase. That still [scaled the eddies by the swing](bugs/new-pulsation-scales-the-eddies.md), so it now only limits the factor.
 
 ## What it gives
 
@@ -76,9 +76,18 @@ Over ground and with the turbine, halving the step changes the whole run by more
 
 ## A series of several jobs
 
-xarray gives a field that is cut from a series the attributes of the first, and so another job's phases. Variables would keep them apart.
-But a variable without dimensions breaks every script that reads `file[name][:]` for all names. One with a dimension of its own has not been tried.
-`test_a_field_from_a_series_of_two_jobs_goes_on_in_its_own_phase` is expected to fail.
+xarray gives a field that is cut from a series the attributes of the first, and so another job's phases. So a whole field
+also has a variable for each drive, with its period, its phase and `first_x` (`files/drive_timing.hpp`).
+
+| Option | Outcome |
+| --- | --- |
+| A variable without dimensions | Lost. It breaks every script that reads `file[name][:]` for all names |
+| A coordinate | Not built. Whether `concat` joins one or keeps the first depends on its options, while a variable goes as u does |
+| Refusing every field that was saved again | Not built. The user would have to work out a phase that the file can carry |
+| A variable along an axis of its own | Chosen |
+
+The period is there as a check. It differs from the case's if the series began with another drive, or if the whole dataset was multiplied, phase and all.
+Such a field is refused until the case gives `phase`, and so is one that was saved again without the variable. The rest of the case is still the first job's.
 
 ## What stays
 

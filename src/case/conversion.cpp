@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "base/json.hpp"
+#include "base/portable_math.hpp"
 #include "case/drives.hpp"
 #include "case/friction.hpp"
 #include "case/pulsed_bulk.hpp"
@@ -310,24 +311,65 @@ Case with_speeds_renewed(Case settings) {
   return settings;
 }
 
+// What a pulsation adds to the bulk velocity at that phase.
+double pulse_at(double phase, const Case& settings, double time) {
+  if (!drives_of(settings).pulsation) return 0;
+  const std::complex<double> swing = swing_of_bulk(settings, time)[0];
+  return swing.real() * portable::sin(phase) + swing.imag() * portable::cos(phase);
+}
+
+// For a pulsating parent whose child pulsates otherwise, or not at all. Eddies outlive a period, so
+// they go by the steady drives. Those say little if a pulsation outweighs them, so the conversion
+// between the flows that are `reached` holds if it scales less.
+Conversion between_pulsations(const Case& parent, double time, const Case& child,
+                              const Conversion& reached) {
+  const Case past = without_pulsation(parent), first = driven_as_at(child, 0);
+  Conversion steady = between_histories(past, time, child, first);
+  const auto change = [](const Conversion& c) {
+    return std::max(std::abs(c.factor), 1 / std::abs(c.factor));
+  };
+  const auto has_mean = [](const Case& c) { return drive_of(c, c).strongest() != InPlane{}; };
+  if (change(reached) < change(steady) || has_mean(driven_as_at(past, time)) != has_mean(first))
+    return reached;
+  if (!child.flow.bulk_velocity) return steady;
+  const double before =
+      phase_after(time, drives_of(parent).pulsation->period) + pulsation_phase(parent);
+  const double after = inherits_pulsation(parent, child)
+                           ? next_pulsation_phase(parent, time, child, steady)
+                           : pulsation_phase(child);
+  steady.uniform[0] += pulse_at(after, child, 0) -
+                       (steady.factor + steady.mean_matrix[0][0]) * pulse_at(before, parent, time);
+  return steady;
+}
+
 Conversion between_speeds(Case parent, double time, const Case& child,
                           const std::function<double()>& bulk_velocity) {
   if (bulk_velocity && child.flow.bulk_velocity && !parent.flow.bulk_velocity &&
       has_laminar_speed(parent, time, bulk_velocity()))
     parent.initial.kind = StartKind::laminar;
   Conversion conversion = between_histories(parent, time, child, driven_as_at(child, 0));
-  if (!inherits_pulsation(parent, child) || share_pulsation(parent, child)) return conversion;
-  const double phase = next_pulsation_phase(parent, time, child, conversion);
-  return between_histories(parent, time, child, flow_at_phase(child, phase, time));
+  if (!drives_of(parent).pulsation || share_pulsation(parent, child)) return conversion;
+  if (inherits_pulsation(parent, child)) {
+    const double phase = next_pulsation_phase(parent, time, child, conversion);
+    conversion = between_histories(parent, time, child, flow_at_phase(child, phase, time));
+  }
+  return between_pulsations(parent, time, child, conversion);
+}
+
+// To the bulk velocity past the walls.
+double added_by(const Conversion& conversion, const Case& child) {
+  const double to_frame =
+      mean_wall_velocity(child)[0] - conversion.factor * conversion.walls_before[0];
+  return conversion.through[0] + (conversion.uniform[0] - to_frame);
 }
 
 double pulse_after(const Conversion& conversion, double bulk, const Case& child) {
-  return pulse_in_start(bulk + conversion.through[0] - through_flow(child)[0], child);
+  return pulse_in_start(bulk + added_by(conversion, child) - through_flow(child)[0], child);
 }
 
 // A ratio. It leaves out the pulsation, which may take the flow rate through 0.
 double excess_over_flow_rate(const Conversion& conversion, double bulk, const Case& child) {
-  return (bulk - pulse_after(conversion, bulk, child) + conversion.through[0]) /
+  return (bulk - pulse_after(conversion, bulk, child) + added_by(conversion, child)) /
          through_flow(child)[0];
 }
 
@@ -432,9 +474,9 @@ bool is_held_to_flow_rate(const Case& child) {
 }
 
 double share_within_flow_rate(const Conversion& conversion, double bulk, const Case& child) {
-  const double share =
-      (through_flow(child)[0] + pulse_after(conversion, bulk, child) - conversion.through[0]) /
-      bulk;
+  const double share = (through_flow(child)[0] + pulse_after(conversion, bulk, child) -
+                        added_by(conversion, child)) /
+                       bulk;
   return excess_over_flow_rate(conversion, bulk, child) > kMostExcess && share > 0 && share < 1
              ? share
              : 1;
@@ -447,7 +489,7 @@ Conversion within_flow_rate(Conversion conversion, double bulk, const Grid& from
                steady = bulk - pulse_after(conversion, bulk, child);
   // No scaling helps a flow that runs the other way, so the parabola makes up the difference.
   if (steady * wanted < 0 && excess_over_flow_rate(conversion, bulk, child) < 1 / kMostExcess)
-    conversion.through[0] = wanted - steady;
+    conversion.through[0] += wanted - steady - added_by(conversion, child);
   if (share == 1) return conversion;
   const bool has_two_walls = from.y_faces.back() > 0;
   for (const int n : {0, 1}) {

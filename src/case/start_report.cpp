@@ -50,7 +50,7 @@ void tell_of_additions(const Conversion& c, const Case& child, Sentences& change
     if (norm(velocity) > kNegligible * usual_speed(child))
       changes.push_back(fmt::format(fmt::runtime(form), pair_text(velocity)));
   };
-  tell(c.uniform, "It is moved to the new walls' frame, by adding {}");
+  tell(c.uniform, "It is moved to the new walls' frame or flow rate, by adding {}");
   tell(c.sliding, "A straight profile is added, with {} at the upper wall");
   tell(c.through, "A parabola is added, with a mean of {}");
 }

@@ -9,7 +9,7 @@ import xarray as xr
 
 from archives import STORED, opened
 from bent_starts import DRIVES, DT, RUNNING_STEPS
-from cluster import Cluster, read_rows, read_summary, write_case
+from cluster import Cluster, millrace, read_rows, read_summary, write_case
 from foreign_fields import read
 from test_maps import write
 from test_starts import ONE_STEP
@@ -261,6 +261,32 @@ def test_a_phase_far_from_the_fields_adds_only_a_uniform_velocity(
     assert f"{jump:.3g} is added to u" in str(read_summary(child)["conversion"])
 
 
+@pytest.mark.parametrize("drive, before, after, steps", [
+    ("bulk_velocity", 0.1, 0.9, 26), ("bulk_velocity", 0.1, 0.9, 9),
+    ("bulk_velocity", 0.9, 0.1, 26), ("bulk_velocity", 0.9, 0.1, 9),
+    ("bulk_velocity", 0.9, None, 26), ("pressure_gradient", 1.0, 30.0, 17)])
+def test_another_pulsation_leaves_the_eddies_as_they_are(run, drive, before, after, steps):
+    """The parents end in their trough and at their crest."""
+    flow = {"viscosity": 0.02, drive: 1.0 if drive == "bulk_velocity" else 0.2}
+    parent = run("parent", steps, **pulsed(before, **flow))
+    for kind in "job", "file":
+        child = run(kind, ONE_STEP, **pulsed(after, **flow) if after else {"flow": flow},
+                    initial=parent[kind])["out"]
+        assert read_summary(child)["conversion"]["scale"] in (1, None)
+        assert read_rows(child)[0]["turbulent_energy"] == pytest.approx(
+            read_rows(parent["out"])[-1]["turbulent_energy"], rel=1e-4)
+        assert np.ptp((read(child)["u"] - read(parent["out"])["u"]).mean((1, 2))) < 1e-4
+
+
+@pytest.mark.parametrize("before, after, scale", [
+    ((1.0, 0.3), (2.0, 0.6), 2), ((0.01, 1.0), (1.0, 0.1), 1.1 / 1.01)])
+def test_a_new_mean_scales_the_eddies_unless_the_pulsation_outweighed_it(run, before, after, scale):
+    parent = run("parent", 9, **pulsed(before[1], bulk_velocity=before[0]))
+    child = run("child", ONE_STEP, **pulsed(after[1], bulk_velocity=after[0]),
+                initial=parent["file"])
+    assert read_summary(child["out"])["conversion"]["scale"] == pytest.approx(scale, rel=0.01)
+
+
 def test_what_a_branch_lacks_of_its_parents_steps_falls_with_their_size(run):
     def difference(parts):
         def steps(name, count, **more):
@@ -273,15 +299,40 @@ def test_what_a_branch_lacks_of_its_parents_steps_falls_with_their_size(run):
     assert difference(2) < difference(1) / 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the first job's attributes")
+def field_of(job):
+    return xr.load_dataset(job["out"] / "final.h5", engine="h5netcdf")
+
+
 def test_a_field_from_a_series_of_two_jobs_goes_on_in_its_own_phase(run, tmp_path):
-    fields = [xr.load_dataset(run(name, 5, **pulsed(3.0, phase=phase, pressure_gradient=0.05))[
-        "out"] / "final.h5", engine="h5netcdf") for name, phase in (("a", 1.0), ("b", 2.0))]
-    xr.concat(fields, "job").isel(job=1).to_netcdf(tmp_path / "cut.nc", engine="h5netcdf")
-    child = run("child", ONE_STEP, **TIDE,
-                initial={"kind": "file", "path": "cut.nc", "field_time": 0.1})
-    phases = read_summary(child["out"])["conversion"]["inherited"]["phases"]
-    assert phases["pulsation"] == pytest.approx(2 + 0.2 * np.pi / 0.7)
+    def tables(phase):
+        return pulsed(3.0, phase=phase, pressure_gradient=0.05) | swinging(0.0, phase=phase)
+
+    given = run("given", 5, **tables(1.0))
+    jobs = [given, run("heir", 5, **tables(None), initial=given["job"])]
+    for n, order in enumerate([jobs, jobs[::-1]]):
+        series = xr.concat(map(field_of, order), "job", data_vars="all", join="override")
+        series.isel(job=1).to_netcdf(tmp_path / f"{n}.nc", engine="h5netcdf")
+        cut = run(f"cut-{n}", ONE_STEP, **tables(None),
+                  initial={"kind": "file", "path": f"{n}.nc", "field_time": 0.1})
+        own = run(f"own-{n}", ONE_STEP, **tables(None), initial=order[1]["job"])
+        assert read_summary(cut["out"])["conversion"]["inherited"]["phases"] == pytest.approx(
+            read_summary(own["out"])["conversion"]["inherited"]["phases"])
+
+
+def test_a_field_whose_phase_is_in_doubt_needs_the_key(run, tmp_path):
+    field = field_of(run("parent", 5, **pulsed(3.0, phase=1.0, pressure_gradient=0.05)))
+    slower = field_of(run("slower", 5, **pulsed(3.0, 1.4, pressure_gradient=0.05)))
+    steady = field_of(run("steady", 5, flow={"viscosity": 0.02, "pressure_gradient": 0.05}))
+    doubtful = [field[["u", "v", "w"]], (1.1 * field).assign_attrs(field.attrs)] + [
+        xr.concat([first, field], "job", data_vars="all", join="override").isel(job=1)
+        for first in (slower, steady)]
+    for n, cut in enumerate(doubtful):
+        cut.to_netcdf(tmp_path / f"{n}.nc", engine="h5netcdf")
+        start = {"kind": "file", "path": f"{n}.nc", "field_time": 0.1}
+        path = write_case(tmp_path / "child.toml", **COMMON | TIDE, time=ONE_STEP, initial=start)
+        refusal = millrace("run", path, "--out", tmp_path / "refused", status=2)
+        assert "give flow.pulsation a phase" in refusal.stderr
+        run(f"child-{n}", ONE_STEP, **pulsed(3.0, phase=2.0, pressure_gradient=0.05), initial=start)
 
 
 @pytest.fixture

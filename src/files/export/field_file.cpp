@@ -5,6 +5,7 @@
 #include "base/json.hpp"
 #include "base/wrong_bits.hpp"
 #include "case/phases.hpp"
+#include "files/drive_timing.hpp"
 #include "files/export/additions.hpp"
 #include "files/export/aligned_cells.hpp"
 #include "files/export/field_arrays.hpp"
@@ -223,6 +224,16 @@ class FieldExport {
     if (part_) file.set("parts", part_->count);
   }
 
+  void add_timings(const hdf5::Writer& file) const {
+    if (selection_.written() != field_.grid.cells()) return;
+    std::optional<hdf5::Dataset> entries;
+    for (const TimedDrive& drive : kTimedDrives)
+      if (const std::optional<Timing> timing = drive.timing_in(job_.settings())) {
+        if (!entries) entries = file.axis(kTimingAxis, std::array{0.0, 1.0, 2.0}, Numbers::whole);
+        file.add(drive.variable, {*entries}, *timing);
+      }
+  }
+
   Axes add_axes(const hdf5::Writer& file, const std::string& group, const Box& region) const {
     const Grid& grid = field_.grid;
     const Box box = selection_.source_of(region);
@@ -265,6 +276,8 @@ class FieldExport {
     if (part_) {
       file.set("part", part_->number);
       parts_->link_part(file, part_->number);
+    } else {
+      add_timings(file);
     }
     for (Index region = 0; region < std::ssize(regions); ++region)
       for (const auto& [name, axes] : add_axes(file, group_of(region), regions[region]))
@@ -345,6 +358,7 @@ class FieldExport {
     const Path written = lock.unfinished() / path_.filename();
     hdf5::Writer file(written);
     set_attributes(file);
+    add_timings(file);
     const Axes axes = add_axes(file, "", selection_.written());
     for (const FieldArray& array : arrays_) {
       std::vector<std::vector<std::vector<Range>>> boxes(regions.size());

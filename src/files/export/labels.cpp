@@ -36,6 +36,9 @@ const std::map<std::string, std::pair<const char*, Dimension>> kOfFlow{
     {"step", {"step", {}}},
     {"probe", {"number of the probe", {}}},
     {"component", {"component of the velocity", {}}},
+    {"timing-entry", {"entry of a drive's timing", {}}},
+    {"pulsation-timing", {"the pulsation's period and phase, and first_x", {}}},
+    {"oscillation-timing", {"the oscillation's period and phase, and first_x", {}}},
 };
 
 // The first pattern that matches a statistic's name gives its words. Failing that, the name does.

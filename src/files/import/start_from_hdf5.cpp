@@ -15,6 +15,7 @@
 #include "case/start_frame.hpp"
 #include "case/terms/traits.hpp"
 #include "case/unused_start.hpp"
+#include "files/drive_timing.hpp"
 #include "files/export/writers.hpp"
 #include "files/import/coordinates.hpp"
 #include "files/import/start_formats.hpp"
@@ -169,7 +170,7 @@ class FieldFile : public StoredVelocity {
   }
 
   // The case that millrace wrote it from.
-  std::optional<Case> parent() const {
+  std::optional<Case> parent(const Case& child) const {
     if (H5Aexists(file_.id(), "case") <= 0 || !file_.number("millrace_format")) return std::nullopt;
     const auto text = file_.text("case");
     if (!text) fail("its attribute \"case\" is not text, so it cannot be converted from that case");
@@ -177,6 +178,11 @@ class FieldFile : public StoredVelocity {
     inherit({{file_.number("pulsation_phase"), file_.number("oscillation_phase")},
              file_.number("first_x").value_or(0)},
             parent);
+    for (const TimedDrive& drive : kTimedDrives)
+      if (const std::string doubt = take_own_timing(drive, parent);
+          !doubt.empty() && drive.timing_in(child) && !(origins_of(child).given.*drive.phase))
+        fail("{}, so its phase is in doubt. Start from the field's own file, or give {} a phase",
+             doubt, drive.key);
     return parent;
   }
 
@@ -249,6 +255,31 @@ class FieldFile : public StoredVelocity {
           *attribute);
     }
     return {0, cause};
+  }
+
+  // In place of what the attributes gave `parent`. Returns why it is not known, if it is not.
+  std::string take_own_timing(const TimedDrive& drive, Case& parent) const {
+    const auto variable = Hdf5Variable::find(file_, drive.variable);
+    if (!variable)
+      return is_saved_again() && file_.number(drive.attribute)
+                 ? fmt::format("it has been saved again without its variable {}", drive.variable)
+                 : "";
+    const std::vector<double> own = variable->read_all();
+    const std::optional<Timing> stated = drive.timing_in(parent);
+    const auto agrees = [](double a, double b) {
+      return std::abs(a - b) <= kSingleRounding * std::abs(a);
+    };
+    if (!stated || own.size() != stated->size() || !agrees(own[0], stated->front()))
+      return fmt::format("its variable {} does not have the period of its attribute \"case\"",
+                         drive.variable);
+    if (std::ranges::equal(own, *stated, agrees)) return "";
+    Origins& origins = parent.own.edit<Origins>();
+    (origins.given.*drive.phase).reset();
+    Inheritance inheritance = origins.inherited;
+    inheritance.phases.*drive.phase = own[1];
+    inheritance.first_x = own[2];
+    inherit(inheritance, parent);
+    return "";
   }
 
   // Unless it is aligned, a field's cells have moved with the frame. A series may keep the
@@ -346,7 +377,7 @@ class FieldFile : public StoredVelocity {
 FoundField open_field_file(const Path& path, const Case& settings) {
   const auto file = std::make_shared<FieldFile>(path);
   file->require_known_axes(settings);
-  const std::optional<Case> parent = file->parent();
+  const std::optional<Case> parent = file->parent(settings);
   if (parent && settings.initial.wall_velocity)
     fail("it carries its own case, so initial.wall_velocity has no effect; remove it");
   const Grid grid = file->grid(settings.grid);

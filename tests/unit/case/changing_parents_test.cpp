@@ -26,7 +26,9 @@ double factor(std::string_view parent, double time, std::string_view child) {
 TEST(ChangingParents, HaveTheFlowRateOfTheirPulsation) {
   const char* const parent = "bulk_velocity = 1\npulsation = { amplitude = 0.6, period = 40 }";
   EXPECT_NEAR(factor(parent, 10, "bulk_velocity = 1.6"), 1, 1e-12);
-  EXPECT_NEAR(factor(parent, 30, "bulk_velocity = 1"), 2.5, 1e-12);
+  EXPECT_NEAR(factor(parent, 30, "bulk_velocity = 0.5"), 1.25, 1e-12);
+  EXPECT_EQ(factor(parent, 30, "bulk_velocity = 1"), 1);
+  EXPECT_NEAR(factor(parent, 30, "bulk_velocity = 1.05"), 1.05, 1e-12);
   EXPECT_EQ(factor(parent, 40.1, parent), 1);
   EXPECT_TRUE(factor_depends_on_time(viscous(parent), viscous("bulk_velocity = 1")));
 }
@@ -34,7 +36,7 @@ TEST(ChangingParents, HaveTheFlowRateOfTheirPulsation) {
 TEST(ChangingParents, AreNotScaledWithoutBoundAsTheirPulsationReverses) {
   const char* const parent = "bulk_velocity = 1\npulsation = { amplitude = 2, period = 12 }";
   for (const double time : {6.99, 7.0, 9.0})
-    EXPECT_NEAR(factor(parent, time, "bulk_velocity = 1"), 3, 1e-12);
+    EXPECT_NEAR(factor(parent, time, "bulk_velocity = 0.4"), 1.2, 1e-12);
 }
 
 // The child's bulk velocity is 1. Runs of these parents reached 1.13, 0.96 and 0.91.
