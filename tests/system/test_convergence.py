@@ -139,6 +139,20 @@ def test_convection_whose_seeds_disagree_gives_no_error(case, tmp_path):
     assert np.ptp(sums) > 0.02 * max(sums)
 
 
+@pytest.mark.parametrize("buoyancy", [1e-9, -1e-9])
+def test_a_buoyant_flow_that_coasts_has_the_wall_units_of_a_passive_one(short, tmp_path, buoyancy):
+    def coasting(name, **more):
+        out = run(tmp_path, name, flow={"viscosity": 1 / 2800, "pressure_gradient": 0.0},
+                  initial={"kind": "file", "path": str(short / "final.h5")},
+                  time={"end_time": 5.0}, statistics={"start_time": 0},
+                  scalars=[{"name": "b", "bottom_value": -0.5, "top_value": 0.5, **more}])
+        with h5py.File(out / "statistics.h5") as file:
+            assert "convection" not in file.attrs["verdict"]
+            return [read_summary(out)["statistics"]["turnovers"], *file["wall_units/u_mean"]]
+
+    assert coasting("buoyant", buoyancy=buoyancy) == pytest.approx(coasting("passive"), rel=1e-3)
+
+
 def test_a_free_mean_flow_has_the_error_of_its_ratio_to_the_friction(tmp_path):
     out = run(tmp_path, "free", flow={"re_tau": 150}, time={"end_time": 20.0},
               statistics={"start_time": 4.0})

@@ -33,6 +33,9 @@ constexpr double kStirOfFreeRolls = 3;
 // that of a shear whose stress trees or turbines take from the wall.
 constexpr double kMostStirOfPlumes = 3;
 
+// Below this, a stress may be what is left of the noise in a fluid at rest.
+constexpr double kLeastReTauOfCoasting = 1;
+
 // A shorter run is all start, and has nothing better to average.
 constexpr double kFewestTurnoversToCut = 2;
 // A later cut must be this much better, or chance would often throw most of a run away.
@@ -162,17 +165,30 @@ class Judge {
                      : convection_until(settings_, found_.total.last_time);
   }
 
+  void follow_course(bool with_shear) {
+    sheared_ = with_shear;
+    course_ =
+        Course(found_.held, sheared_, weights_, levelled(totals_, sampled_, pulse_, settings_));
+    stress_ = stress_along_mean();
+  }
+
+  // Whether a flow that nothing drives along the walls has kept a shear from its start, or from an
+  // earlier drive, that outweighs any convection.
+  bool coasts() const {
+    const double stress = stress_.mean(kept_);
+    return std::sqrt(stress) > kLeastReTauOfCoasting * settings_.flow.viscosity &&
+           course_.vv.mean(kept_) < kStirOfFreeRolls * stress;
+  }
+
   void average_from(Index first, bool seeks_transient = false) {
     kept_ = {first, std::ssize(places_)};
     found_.windows = {places_[first], places_.back() + 1};
     found_.total = windows_.total(found_.windows);
     found_.held = held_within(settings_, found_.total.first_time, found_.total.last_time);
-    sheared_ = is_sheared(settings_, found_.held);
     pulse_ = PulseFit(settings_, {sampled_.begin() + first, sampled_.end()}, seeks_transient);
     found_.estimator = {pulse_, 0};
-    course_ =
-        Course(found_.held, sheared_, weights_, levelled(totals_, sampled_, pulse_, settings_));
-    stress_ = stress_along_mean();
+    follow_course(is_sheared(settings_, found_.held));
+    if (!sheared_ && coasts()) follow_course(/*with_shear=*/true);
     found_.friction_velocity = std::sqrt(stress_.mean(kept_));
     found_.re_tau = found_.friction_velocity / settings_.flow.viscosity;
     turnover_speed_ = sheared_ ? found_.friction_velocity : kTurnoversOfPlumes * speed_of_plumes();

@@ -33,7 +33,7 @@ Case with_walls_shifted(Case settings, const WallShifts& shifts);
 // The square of the friction velocity that a mean stress gives.
 double size_of_stress(InPlane stress, const Case& settings);
 
-// False for a flow that only buoyancy stirs. Its mean stress is noise, and it has no wall units.
+// False if only buoyancy drives the flow, which then has no wall units unless it is found to coast.
 // `held` is the case as held_within gives it for a span.
 bool is_sheared(const Case& settings, const Case& held);
 
