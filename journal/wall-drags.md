@@ -33,8 +33,8 @@ What the rule still cannot know:
 
 - A lone crown that is narrower than it is high, and has no drag beneath it, is taken for a rotor.
 - A rotor that is mapped with a tower of half its drag or more is taken for a tree, and a thin, square crown for a rotor.
-- A uniform drag from wall to wall of a closed channel is no wall's, though a `[canopy]` of height 2 is the lower one's
-  (Re_tau 59 and 916 on one flow). That stays: such a map is a porous medium or a magnetic field, whose halves are alike.
+- A uniform drag from wall to wall of a closed channel is no wall's: it is a porous medium or a magnetic field, whose halves are alike.
+  So [a `[canopy]` that tall is refused](bugs/canopy-that-fills-the-channel.md).
 - A map stands still when its wall slides. It still counts, or a sliding of 1e-9 would change the figures, but
   `walls/power` leaves it out.
 

@@ -8,7 +8,10 @@
 #include "case/ground_steps.hpp"
 #include "case/map_doubts.hpp"
 #include "case/scales.hpp"
+#include "case/terms/canopy.hpp"
+#include "case/terms/forces.hpp"
 #include "case/terms/turbines.hpp"
+#include "case/terms/wall_drags.hpp"
 #include "case/timetables.hpp"
 
 namespace millrace::inline cases {
@@ -64,6 +67,22 @@ void require_tables_in_job_time(const Case& settings) {
                    idle.front());
 }
 
+// A canopy always counts in the lower wall's stress, so it must be one that would do so as a map.
+void require_canopy_on_lower_wall(Case settings) {
+  if (!terms::Canopy::acts(settings)) return;
+  const Index ny = settings.grid.ny();
+  std::vector<float> drags(ny);
+  for (Index j = 0; j < ny; ++j) drags[j] = static_cast<float>(terms::Canopy(settings).drag(kU, j));
+  if (drags.front() == 0) return;
+  settings.own.edit<terms::Forces::Settings>().all.clear();
+  const CellMap column({{0, ny}, {0, 1}, {0, 1}}, drags);
+  if (terms::holders_of(column, settings).front() != terms::kLowerWall)
+    fail<BadInput>(
+        "canopy.height = {:g} all but fills the channel, so its drag is no wall's stress; lower "
+        "it, or give a porous filling as the quadratic_drag of a map in [[forces]]",
+        settings.canopy.height);
+}
+
 }  // namespace
 
 std::vector<std::string> late_table_warnings(const Case& settings) {
@@ -73,6 +92,7 @@ std::vector<std::string> late_table_warnings(const Case& settings) {
 
 void require_no_idle_keys(const Case& settings) {
   require_no_doubt_of_maps(settings);
+  require_canopy_on_lower_wall(settings);
   if (const auto refusal = jolt_lost_in_rounding(settings)) fail<BadInput>("{}", *refusal);
   require_tables_in_job_time(settings);
   if (settings.own.of<terms::Turbines::Settings>().overrun_box)

@@ -71,6 +71,21 @@ def test_a_mapped_forest_has_the_figures_of_that_canopy(tmp_path):
     assert plans[0] == plans[1] != []
 
 
+@pytest.mark.parametrize("box, cells, is_taken", [
+    (CLOSED, 18, True), (CLOSED, 19, False), (CLOSED, 20, False), (OPEN, 20, True)])
+def test_a_tall_canopy_has_the_figures_of_its_map_or_is_refused(tmp_path, box, cells, is_taken):
+    forest = run(tmp_path / "forest", **box,
+                 forces=[mapped(tmp_path / "drag.h5", quadratic_drag=layer(0, cells))])
+    tables = {**box, "canopy": {"height": box["grid"]["size"][1] * cells / NY, "drag": 3.0}}
+    assert ("canopy_stress" in read_rows(forest)[0]) == is_taken
+    if is_taken:
+        canopy = run(tmp_path / "canopy", **tables)
+        assert read(canopy, "re_tau") == pytest.approx(read(forest, "re_tau"), rel=1e-6)
+    else:
+        path = write_case(tmp_path / "canopy.toml", **RUN, **tables)
+        assert "fills the channel" in millrace("plan", path, status=2).stderr
+
+
 @pytest.mark.parametrize("tables", [
     {"initial": {"kind": "laminar"}},
     {"flow": {"viscosity": 2e-3, "geostrophic_wind": [1.0, 0.0], "rotation": [0, 0.05, 0]}}])
