@@ -46,7 +46,23 @@ A warning was the other choice. It would stand on every local job for ever, and 
 the most workers on any machine. It is exact with one worker on each machine. `Domains.ProtectionNeverClaimsMoreThanIsTrue` tries the losses on 40 random
 mixtures of machines, addresses and labels.
 
+## Machines that were resumed from one image
+
+Virtual machines that were resumed from one image of memory have one boot id, and the same numbers for their namespaces. The first rule took them for one machine,
+which was thought only to understate protection. It changed placement too: two images joined all racks into two domains, and with one image even workers with a common address were spread as if apart.
+
+| Option | Why not |
+| --- | --- |
+| A boot id joins only workers with one host name | Containers have host names and addresses of their own, so the first bug would return for them. And resumed machines may keep their image's name |
+| Also compare the kernels' times of boot | A clock that is set between two workers' starts parts them, and machines whose clocks are not set stay joined |
+| **Distrust a boot id that is seen to be copied** | Chosen |
+
+Within one kernel, a network namespace has one set of addresses. So each worker reports its namespace with a digest of its host name and that namespace's addresses.
+If two workers at different addresses have one boot id and one namespace, and their digests differ, that boot id joins no namespaces. Its machines are known by their addresses, as without it.
+The namespace is named by its cookie, since its inode goes to the next container when it ends, and a replaced container would look like a copied machine.
+
 ## What it cannot see
 
-Virtual machines on one host have kernels of their own, and need a common `--rack`. Virtual machines that were resumed from one image of memory have the same
-boot id, and are taken for one machine. That understates their protection, and never overstates it.
+- Virtual machines on one host have kernels of their own, and need a common `--rack`. So do containers with addresses of their own on resumed machines.
+- Before Linux 5.14 there are no cookies, and a replaced container can make a boot id look copied until the old worker is removed.
+- A few resumed machines whose containers all have different cookies are taken for one.

@@ -1,10 +1,14 @@
 #include "base/machine.hpp"
 
 #include <fmt/format.h>
+#include <ifaddrs.h>
 #include <linux/magic.h>
+#include <netinet/in.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/utsname.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -23,6 +27,32 @@ std::string identity_of(const Path& path) {
   struct stat status {};
   return ::stat(path.c_str(), &status) == 0 ? fmt::format("{:x}-{:x}", status.st_dev, status.st_ino)
                                             : "";
+}
+
+// A namespace's inode is used again once it has ended, and its cookie (since Linux 5.14) is not.
+std::string identity_of_network() {
+  constexpr int kNamespaceCookie = 71;  // SO_NETNS_COOKIE, which older headers lack
+  const Descriptor socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  std::uint64_t cookie = 0;
+  socklen_t size = sizeof cookie;
+  return ::getsockopt(socket.get(), SOL_SOCKET, kNamespaceCookie, &cookie, &size) == 0
+             ? std::to_string(cookie)
+             : identity_of("/proc/self/ns/net");
+}
+
+// Of the host's name and addresses. Machines that were resumed from one image of memory differ in
+// nothing else.
+std::string digest_of_names() {
+  utsname system{};
+  std::string names = ::uname(&system) == 0 ? system.nodename : "";
+  if (ifaddrs* first = nullptr; ::getifaddrs(&first) == 0) {
+    for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next)
+      if (const auto* address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
+          address != nullptr && address->sin_family == AF_INET)
+        names += fmt::format(" {:x}", address->sin_addr.s_addr);
+    ::freeifaddrs(first);
+  }
+  return fmt::format("{:x}", checksum(Bytes(names.begin(), names.end())));
 }
 
 Index physical_memory() { return ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE); }
@@ -99,7 +129,7 @@ std::string under_address_space_limit() {
 Index available_memory() { return std::min(physical_memory(), read_quota().memory_bytes); }
 
 Surroundings surroundings_of(const Path& folder) {
-  Surroundings found{.network = identity_of("/proc/self/ns/net"),
+  Surroundings found{.network = identity_of_network() + ' ' + digest_of_names(),
                      .memory_limits = {{"", physical_memory()}}};
   std::ifstream("/proc/sys/kernel/random/boot_id") >> found.kernel;
   if (struct stat status{}; ::stat(folder.c_str(), &status) == 0)

@@ -89,6 +89,41 @@ TEST(Domains, ProtectionNeverClaimsMoreThanIsTrue) {
   }
 }
 
+// They have one boot id, or two, and the same numbers for their network namespaces.
+TEST(Domains, MachinesThatWereResumedFromOneImageAreToldApart) {
+  for (const Index workers_on_each : {1, 3})
+    for (const bool has_containers : {false, true}) {
+      const auto place = [&](Index images) {
+        return [&, images](Index number, WorkerInfo& info) {
+          const Index machine = number / workers_on_each;
+          info.rack = fmt::format("r{}", machine % 4);
+          info.storage.host = fmt::format("m{}", machine);
+          info.surroundings = {
+              .kernel = fmt::format("image-{}", machine * images / 12),
+              .network = has_containers ? fmt::format("{} c{}", number % workers_on_each, number)
+                                        : fmt::format("0 m{}", machine)};
+        };
+      };
+      const Placed booted(12 * workers_on_each, place(12));
+      EXPECT_GE(booted.shown["racks"], 1);
+      for (const Index images : {1, 2}) {
+        Placed run(12 * workers_on_each, place(images));
+        EXPECT_EQ(run.shown, booted.shown) << workers_on_each << " on each, images: " << images;
+        EXPECT_TRUE(run.survives_any(run.shown["machines"],
+                                     [](const WorkerInfo& info) { return info.storage.host; }));
+      }
+    }
+}
+
+TEST(Domains, ContainersWithNamesOfTheirOwnFailWithTheirMachine) {
+  Placed run(18, [](Index number, WorkerInfo& info) {
+    info.surroundings = {.kernel = fmt::format("m{}", number / 6),
+                         .network = fmt::format("{} {}", number % 6, info.name)};
+  });
+  EXPECT_EQ(run.shown["machines"], 1);
+  EXPECT_TRUE(run.survives_any(1, kernel_of));
+}
+
 TEST(Domains, OnOneMachineRacksStandInAndItsLossIsNotSurvived) {
   Placed run(6, [](Index number, WorkerInfo& info) {
     info.storage.host = "127.0.0.1";

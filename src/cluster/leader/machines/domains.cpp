@@ -41,6 +41,21 @@ class Groups {
   std::vector<Index> above_;
 };
 
+// The kernels whose id several machines have, as do those that were resumed from one image of
+// memory. That shows where one network namespace has other names at another address.
+std::set<std::string_view> find_copied_kernels(std::span<Worker* const> workers) {
+  std::set<std::string_view> copied;
+  std::unordered_map<std::string, const Worker*> firsts(workers.size());
+  for (const Worker* worker : workers) {
+    const Surroundings& around = worker->info().surroundings;
+    const std::string space = around.kernel + around.network.substr(0, around.network.find(' '));
+    const Worker& first = *firsts.try_emplace(space, worker).first->second;
+    if (first.host() != worker->host() && first.info().surroundings.network != around.network)
+      copied.insert(around.kernel);
+  }
+  return copied;
+}
+
 // Nothing survives the loss of a cluster's only machine. There, containers stand in for machines,
 // and failing those the workers do.
 Groups find_machines(std::span<Worker* const> workers, Domains& domains) {
@@ -51,8 +66,10 @@ Groups find_machines(std::span<Worker* const> workers, Domains& domains) {
     return around.kernel.empty() || around.network.empty() ? "" : around.kernel + around.network;
   });
   Groups machines = containers;
-  machines.join_by(
-      [](const Worker& worker) { return std::string_view(worker.info().surroundings.kernel); });
+  machines.join_by([copied = find_copied_kernels(workers)](const Worker& worker) {
+    const std::string_view kernel = worker.info().surroundings.kernel;
+    return copied.contains(kernel) ? std::string_view() : kernel;
+  });
   domains.most_on_a_machine = machines.largest().second;
   domains.share_a_machine = domains.most_on_a_machine == std::ssize(workers);
   if (!domains.share_a_machine) return machines;
