@@ -53,8 +53,27 @@ Such a disk is now used only where a save would be weaker without it, and a job 
 
 **Floors for the present holders alone.** In one of 100 seeded drains, a new worker was filled by repairs, became a holder, and refused three copies. Hence the typical share on all others.
 
+## Several workers on one disk
+
+Twelve workers shared a tmpfs of 215 to 280 MiB, with saves of about 100 MB and floors of 140 MB. Release 0.5.0 made all 6 saves of 14 s at each size. With floors, the job stopped saving
+after 3 at 215 and at 250 MiB, with up to 140 MB held unused by workers that had already written. There were three causes.
+
+- **The reserve was taken.** All workers get their floors at once, and each saw the same free room. Each removal also let a floor take 32 kB more than it had freed. A worker now looks again
+  after it has allocated, and gives back what the reserve lacks, but never more than the free room that it has just taken. So other programs gain nothing by it.
+- **Some workers seemed to have only their floors.** The leader added the neighbours' floors to a report, and later subtracted newer figures. It then placed saves on fewer holders, whose floors did not cover them.
+- **No worker can use another's floor.** Once one refuses a write on a disk that copies and floors have filled, the leader takes all floors there away until the saves in flight have ended.
+  It does not if the reserve is gone, since other programs have then filled the disk, and what was given up would not come back.
+
+With all three mended, the job made 6 saves at 215, 230 and 250 MiB. They were not measured singly. A lock for a whole file system was rejected, since one stopped worker would block the others' saves.
+
+## What it costs
+
+Four workers saved 90 MB as often as they could for 8 s, in turn with 0.5.0, on shared cores: 55, 52 and 47 saves against 52, 55 and 47. The bytes, writes and syncs of a save are the same.
+A worker makes about twice as many calls on files in all, 436 against 215 for each save that was seen. Most are `stat`, and the rest keep dead copies as blanks.
+
 ## Limits
 
+- A floor covers the present placements. If a holder is lost or restarts while other programs have filled every disk, the others' floors may not cover their larger shares, and saves wait for room.
 - A program that keeps retrying still wins small pieces, and wears the floor down. With four workers on overloaded cores and saves of 10 MB a disk, one that came every 100 ms won about 0.4 MB of a disk in
   25 saves, and one every 10 ms 2 to 3 MB. One that came every millisecond stopped the saves after 11. Each figure is of one run.
 - ZFS and Btrfs need new blocks to overwrite old ones, so other programs can take the room there.

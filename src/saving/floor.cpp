@@ -20,6 +20,11 @@ constexpr Index kPieces = 64;
 // Logs, and on a small cluster etcd, share the disk. Saves leave them this much, or 2% if less.
 Index reserve_of(Index capacity) { return std::min<Index>(256 << 20, capacity / 50); }
 
+Index missing_of_reserve(const Path& folder) {
+  const std::filesystem::space_info space = std::filesystem::space(folder);
+  return reserve_of(static_cast<Index>(space.capacity)) - static_cast<Index>(space.available);
+}
+
 Index size_of(const Path& path) {
   struct stat status {};
   return ::stat(path.c_str(), &status) == 0 ? status.st_size : 0;
@@ -82,6 +87,21 @@ bool resize_rest(const Path& folder, Index bytes) {
   return ::truncate(rest_path(folder).c_str(), std::clamp<Index>(bytes, 0, largest_file())) == 0;
 }
 
+// Or all that the rest holds, if that is less. Returns whether it now holds less.
+bool release(const Path& folder, Index bytes) {
+  const auto [asked, held] = look_at_rest(folder);
+  if (resize_rest(folder, std::max<Index>(held - bytes, 0) / kBlockBytes * kBlockBytes))
+    resize_rest(folder, asked);
+  return look_at_rest(folder).held < held;
+}
+
+// Workers on one file system may all have seen the same free room, and together have taken the
+// reserve. Each gives back no more than the free room that it has just `taken`.
+void restore_reserve(const Path& folder, Index taken) {
+  if (const Index missing = std::min(missing_of_reserve(folder), taken); missing > 0)
+    release(folder, missing);
+}
+
 // Returns what the rest then holds, or would if its file system could allocate.
 Index fill(const Path& folder, Index freed) {
   const auto [asked, held] = look_at_rest(folder);
@@ -90,7 +110,10 @@ Index fill(const Path& folder, Index freed) {
   const Index room = std::max(room_for_copies(folder), std::min(free, freed));
   const Index wanted = std::min(asked, (held + room) / kBlockBytes * kBlockBytes);
   if (wanted <= held) return held;
-  return allocate(File(rest_path(folder), O_WRONLY), wanted) ? wanted : look_at_rest(folder).held;
+  if (allocate(File(rest_path(folder), O_WRONLY), wanted) && missing_of_reserve(folder) <= 0)
+    return wanted;
+  restore_reserve(folder, look_at_rest(folder).held - held - freed);
+  return look_at_rest(folder).held;
 }
 
 // Room is free between its release and its use. So it moves in pieces, and another program that
@@ -127,14 +150,6 @@ void dissolve_blanks_until(const Path& folder, const std::function<bool()>& is_e
   if (is_enough()) return;
   for (const Blank& blank : list_blanks(folder))
     if (dissolve(folder, blank.path); is_enough()) return;
-}
-
-// Or all that the rest holds, if that is less. Returns whether it now holds less.
-bool release(const Path& folder, Index bytes) {
-  const auto [asked, held] = look_at_rest(folder);
-  if (resize_rest(folder, std::max<Index>(held - bytes, 0) / kBlockBytes * kBlockBytes))
-    resize_rest(folder, asked);
-  return look_at_rest(folder).held < held;
 }
 
 bool hand_over(const Path& folder, Index bytes, const std::function<bool(Index)>& take) {
@@ -206,9 +221,11 @@ void take_room(const Path& folder, Index bytes, WriteClass purpose, std::string_
     return room_for_copies(folder) >= bytes + owed && take(bytes);
   };
   // So on a disk with room, a save waits for nobody.
-  if (purpose != WriteClass::other && takes_free_room(0)) return;
+  const bool has_room = purpose != WriteClass::other && takes_free_room(0);
+  if (has_room && missing_of_reserve(folder) <= 0) return;
 
   const FloorLock lock(folder);
+  if (has_room) return restore_reserve(folder, bytes);
   if (purpose == WriteClass::other && std::filesystem::exists(floor_path(folder))) {
     const auto [asked, held] = look_at_rest(folder);
     if (takes_free_room(asked - held)) return;
@@ -283,8 +300,9 @@ void remove_for_floor(const Path& folder, const Path& path) {
       const FloorLock lock(folder);
       if (keep_as_blank(folder, path)) return;
       if (path.extension() != ".unsynced") drain_into_rest(folder, path, 0);
-      const Index bytes = size_of(path);
-      if (std::filesystem::remove(path)) fill(folder, bytes + kRoomBesideAFile);
+      struct stat status {};
+      if (::lstat(path.c_str(), &status) == 0 && std::filesystem::remove(path))
+        fill(folder, status.st_blocks * kSectorBytes);
     } catch (const std::system_error& error) {
       ignored = error.code();
     }

@@ -133,6 +133,30 @@ TEST_F(OneHost, WorkersShareADiskOnlyIfTheyShareAFileSystem) {
   EXPECT_EQ(on(true).status, 200);
 }
 
+TEST_F(OneHost, WorkersGiveUpTheirFloorsForOneThatRunsOutUnlessOtherProgramsFilledTheDisk) {
+  const JobId job = world_.submit(small_case(4, kEndless));
+  world_.run_until([&] { return world_.seen[job].saved_step >= 20; }, 30);
+  const auto least_floors_while_one_refuses = [&](bool is_filled_by_others) {
+    world_.machines.counts_bytes = true;
+    const Index floors = floors_of(world_);
+    for (auto& [name, machine] : world_.machines.all) {
+      machine.foreign_bytes = is_filled_by_others ? machine.info.disk_bytes : 0;
+      if (!is_filled_by_others) machine.info.disk_bytes = floors;
+    }
+    world_.run_for(3);
+    world_.machine(0).full_until = world_.now + 5;
+    world_.machine(0).hides_fullness = world_.machine(0).has_refused = true;
+    Index least = floors;
+    for (const double end = world_.now + 5; world_.now < end; world_.tick())
+      least = std::min(least, floors_of(world_));
+    world_.run_for(20);
+    EXPECT_GT(floors_of(world_), 0);
+    return least;
+  };
+  EXPECT_GT(least_floors_while_one_refuses(true), 0);
+  EXPECT_EQ(least_floors_while_one_refuses(false), 0);
+}
+
 TEST_F(OneHost, ALimitOnMemoryIsSharedByTheWorkersThatAreUnderIt) {
   const auto under = [&](Index ranks_on_host, bool has_its_own) {
     return submit([&](WorkerInfo& info) {

@@ -1,6 +1,8 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include <latch>
+
 #include "saving/storage_cluster.hpp"
 #include "small_disk.hpp"
 
@@ -92,6 +94,36 @@ TEST_F(FloorOnASmallDisk, BackgroundWritesStopAboveItAndMakeNoDiskLookFull) {
   EXPECT_FALSE(holder().is_unwritable());
   EXPECT_TRUE(holds_its_floor());
   EXPECT_EQ(send(4, WriteClass::rescue).error, "");
+}
+
+// Logs and etcd need it.
+TEST_F(FloorOnASmallDisk, FloorsThatDoNotFitLeaveTheDiskItsReserve) {
+  const auto has_its_reserve = [&] {
+    const std::filesystem::space_info space = std::filesystem::space(folder_);
+    return space.available + 4096 >= space.capacity / 50;
+  };
+  const std::array<Path, 4> neighbours{folder_ / "a", folder_ / "b", folder_ / "c", folder_ / "d"};
+  for (const Path& folder : neighbours) create_folders(folder);
+  for (Index round = 0; round < 100; ++round) {
+    for (const Path& folder : neighbours) hold_floor(folder, 0);
+    std::latch together(std::ssize(neighbours));
+    std::vector<std::jthread> workers;
+    for (const Path& folder : neighbours)
+      workers.emplace_back([&] {
+        together.arrive_and_wait();
+        hold_floor(folder, 172 << 10);
+      });
+    workers.clear();
+    ASSERT_TRUE(has_its_reserve()) << "in round " << round;
+  }
+}
+
+TEST_F(FloorOnASmallDisk, AFloorTakesNoMoreThanARemovalFrees) {
+  const Path neighbour = folder_ / "a";
+  create_folders(neighbour / "empty");
+  const Index held = hold_floor(neighbour, 1 << 20);
+  remove_for_floor(neighbour, neighbour / "empty");
+  EXPECT_EQ(bytes_set_aside(neighbour), held);
 }
 
 TEST_F(FloorOnASmallDisk, ItIsGivenBackOnceNoJobNeedsIt) {

@@ -62,6 +62,24 @@ void add_next_save(const Cluster& cluster, const Job& job, CopiesByWorker& floor
       floors[find(cluster.workers, successor.name)].shards += own;
 }
 
+// The workers that have one disk, and their floors together.
+struct Disk {
+  Floor floor;
+  Index asked_before = 0;
+  std::vector<const Worker*> workers;  // that are up
+  bool is_pooled = false;
+
+  // No worker can use another's floor. So if copies and floors have filled the disk and one worker
+  // has run out, all give theirs up until the saves in flight have ended.
+  bool pools_its_floors(bool is_saving) const {
+    const bool has_pooled = is_saving && asked_before == 0;
+    return workers.size() > 1 && std::ranges::any_of(workers, [&](const Worker* worker) {
+             return (has_pooled || worker->is_unwritable) &&
+                    is_filled_by_copies(*worker, 2 * floor.asked);
+           });
+  }
+};
+
 }  // namespace
 
 void update_floors(Cluster& cluster) {
@@ -70,9 +88,10 @@ void update_floors(Cluster& cluster) {
   cluster.floors_counted_at = cluster.now;
 
   CopiesByWorker floors;
-  bool is_restarting = false;
+  bool is_restarting = false, is_saving = false;
   for (const auto& [id, job] : cluster.jobs) {
     if (job.run) add_next_save(cluster, job, floors);
+    is_saving = is_saving || (job.run && !job.run->saves.empty());
     is_restarting =
         is_restarting || (job.life().has_workers() && (!job.run || job.placements.empty()));
   }
@@ -84,7 +103,7 @@ void update_floors(Cluster& cluster) {
   }
   const Index typical = holders > 0 ? fragments / holders : 0;
 
-  std::unordered_map<std::string, Floor> disks;
+  std::unordered_map<std::string, Disk> disks;
   for (auto& [name, worker] : cluster.workers) {
     const auto counted = floors.find(&worker);
     NextCopies next = counted != floors.end() ? counted->second : NextCopies{};
@@ -92,17 +111,27 @@ void update_floors(Cluster& cluster) {
     // Between two attempts or two leaders a job has no placements, and keeps what it had.
     const Index had = is_restarting ? std::max(worker.floor_bytes, worker.floor.asked) : 0;
     const Index bytes = std::max(next.shards + next.fragments, had);
-    worker.floor_bytes = bytes;
+    const Index before = std::exchange(worker.floor_bytes, bytes);
     if (!worker.up()) worker.floor = {};
     if (bytes == 0 && worker.floor.held == 0) continue;
-    Floor& disk = disks[worker.disk()];
-    disk.asked += bytes;
-    disk.held += worker.floor.held;
+    Disk& disk = disks[worker.disk()];
+    disk.floor.asked += bytes;
+    disk.floor.held += worker.floor.held;
+    disk.asked_before += before;
+    if (worker.up()) disk.workers.push_back(&worker);
   }
+  for (auto& [name, disk] : disks) disk.is_pooled = disk.pools_its_floors(is_saving);
   for (auto& [name, worker] : cluster.workers) {
-    const Floor* const disk = disks.empty() ? nullptr : find(disks, worker.disk());
-    worker.floors_beside =
-        disk ? Floor{disk->asked - worker.floor_bytes, disk->held - worker.floor.held} : Floor{};
+    Floor beside;
+    if (const Disk* const disk = disks.empty() ? nullptr : find(disks, worker.disk())) {
+      beside = {disk->floor.asked - worker.floor_bytes, disk->floor.held - worker.floor.held};
+      if (disk->is_pooled) worker.floor_bytes = 0;
+    }
+    // What it last saw to be free beside the floors stands until its next report.
+    if (worker.free_disk_bytes)
+      worker.free_disk_bytes =
+          std::max<Index>(*worker.free_disk_bytes + beside.held - worker.floors_beside.held, 0);
+    worker.floors_beside = beside;
   }
 }
 
