@@ -135,7 +135,8 @@ bool can_write(const Path& folder, Index bytes, std::string_view name) {
     if (room_for_copies(folder) < copy.file_bytes() &&
         try_writing_in_floor(folder, copy.file_bytes()))
       return true;
-    File file = create_copy_file(folder, path, copy, WriteClass::save);
+    // It may take the floor as a save would, but must not make a save's folder.
+    File file = create_copy_file(folder, path, copy, WriteClass::rescue);
     file.write_at(0, Bytes(std::min(copy.file_bytes(), kDiskBatchBytes)));
     file.sync();
   } catch (const std::runtime_error&) {

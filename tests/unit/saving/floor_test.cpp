@@ -126,6 +126,15 @@ TEST_F(FloorOnASmallDisk, AFloorTakesNoMoreThanARemovalFrees) {
   EXPECT_EQ(bytes_set_aside(neighbour), held);
 }
 
+TEST_F(FloorOnASmallDisk, AFailedTrialLeavesNothingThatLooksLikeASave) {
+  const Path neighbour = folder_ / "a";
+  create_folders(neighbour);
+  hold_floor(neighbour, 64 << 10);
+  EXPECT_FALSE(can_write(neighbour, 1 << 20));
+  for (const auto& entry : std::filesystem::directory_iterator(neighbour))
+    EXPECT_FALSE(DatasetId::parse(entry.path().filename().string())) << entry.path();
+}
+
 TEST_F(FloorOnASmallDisk, ItIsGivenBackOnceNoJobNeedsIt) {
   holder().hold_floor(0);
   EXPECT_TRUE(eventually([&] { return !may_exist(floor_path(folder_)); }));
