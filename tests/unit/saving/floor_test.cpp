@@ -108,6 +108,7 @@ TEST_F(FloorOnASmallDisk, FloorsThatDoNotFitLeaveTheDiskItsReserve) {
     for (const Path& folder : neighbours) hold_floor(folder, 0);
     std::latch together(std::ssize(neighbours));
     std::vector<std::jthread> workers;
+    workers.reserve(neighbours.size());
     for (const Path& folder : neighbours)
       workers.emplace_back([&] {
         together.arrive_and_wait();
