@@ -65,7 +65,7 @@ Replaced copies used to go only once the workers that stay met the goal. With a 
 
 ## A save keeps its code
 
-Placing a shard again shifted all its holders along the ring, so each got another fragment beside the first. Now only the lost place is filled, by the repairer's planner. A rank that is taken over keeps its holders too.
+Placing a shard again shifted all its holders along the ring, so each got another fragment beside the first. Now only the lost place is filled, by the repairer's planner. A rank that is taken over is still placed afresh, since the takeover forgets its holders.
 
 Deleting the fragments of an abandoned try before the next was not built. An owner that has missed the change may still report the old placement as sound, and a new leader could choose that placement again
 and commit it without its fragments. It needs the owner's acknowledgement first. Instead their holders are recorded as former ones, so those fragments go like any replaced copies.

@@ -288,6 +288,24 @@ TEST(SpareRoom, ASaveThatLosesAHolderKeepsTheFragmentsThatItHasSent) {
   EXPECT_EQ(run.world.store.written.at(run.manifest().id).size(), 4 * (1 + kWideCode.fragments()));
 }
 
+// Among so many workers, the leader chooses those that take copies only every few ticks.
+TEST(SpareRoom, ASaveOutlastsHoldersThatStopOneAfterAnotherInAHugeCluster) {
+  WideJob run(3000, 4, kEndless);
+  World& world = run.world;
+  const Placement placement = run.manifest().shards[0].placement;
+  const Index term = world.term();
+  for (auto& [name, machine] : world.machines.all) machine.protect_seconds = 5;
+  world.ask("pause", run.job);
+  world.run_for(1);
+  for (const NodeName& holder : placement.holders) {
+    world.crash(world.machines.all.at(holder));
+    world.tick();
+  }
+  world.run_until(run.job, "paused", 60);
+  EXPECT_EQ(world.term(), term);
+  EXPECT_EQ(run.protection()["workers"], 6);
+}
+
 TEST(SpareRoom, ASaveOnTightDisksDoesNotWaitForEverForOneThatStaysFull) {
   WideJob run(25, 4, kEndless, 5);
   for (auto& [name, machine] : run.world.machines.all) leave_room(machine, 1000);

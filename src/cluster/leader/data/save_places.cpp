@@ -47,6 +47,11 @@ bool is_as_safe(const Cluster& cluster, const Placements& these, const Placement
 // stays.
 Nodes holders_for(const Cluster& cluster, const Job& job) {
   Nodes storage = cluster.storage;
+  // Among thousands of workers, Cluster::storage learns of a loss only some ticks later.
+  std::erase_if(storage, [&](const StorageNode& node) {
+    const Worker* const worker = find(cluster.workers, node.name);
+    return worker == nullptr || worker->record.down;
+  });
   if (const auto& saves = job.run->saves; !saves.empty() && saves.begin()->second.shuns_full_disks)
     storage.clear();
   const std::optional<DatasetId>& id = beginning(job.next);
@@ -100,7 +105,7 @@ Placements place_again(const Cluster& cluster, Job& job, const Nodes& nodes) {
       return name != owner.name() && is_usable(name) && !owner.unreached.contains(name);
     };
     Placement rest_of_it = only_where(present, serves);
-    rest_of_it.owner = owner.name();  // which may have taken the rank over
+    rest_of_it.owner = owner.name();
     if (rest_of_it == present) {
       patched[rank] = present;
       continue;
