@@ -190,6 +190,10 @@ ProtectResult Machines::protect(Machine& owner, const ProtectTask& task) {
     if (other == holder.disk.end() || other->dataset != task.dataset)
       holder.inventory_changed = true;
     holder.disk.insert(copy);
+    // As CopyWatch::add does.
+    std::erase_if(holder.losses, [&, kind = copy_on(task.record.placement, node)](auto& loss) {
+      return loss.shard == ShardId{task.dataset, task.record.rank} && loss.kind == kind;
+    });
     store_.written[task.dataset].emplace(node, copy);
   }
   const auto is_sound = [&](auto& node) { return std::ranges::count(result.sound, node) > 0; };
