@@ -219,6 +219,22 @@ TEST(WideCode, ADrainCostsNoSecondRack) {
   }
 }
 
+TEST(WideCode, ADrainOfOneRackWhileTheOtherIsOffCostsNoRack) {
+  WideJob run("aabbbbbbb", 4);
+  const Json before = run.protection();
+  ASSERT_EQ(before["racks"], 1);
+  run.stop({2, 9});
+  run.world.run_for(20);
+  for (const char* name : {"w0000", "w0001"}) run.world.ask("drain", name);
+  run.world.run_for(30);
+  run.start({2, 9});
+  run.world.run_for(60);
+  for (const Index n : {0, 1})
+    if (run.world.leader().workers()[n]["state"] == "drained") run.stop({n, n + 1});
+  run.world.run_for(2);
+  EXPECT_EQ(run.protection(), before);
+}
+
 TEST(WideCode, ADrainCodesNothingAnewForASecondRackOnDisksWithoutSpareRoom) {
   WideJob run(25, 4, 10, 5);
   fill_disks(run.world, {0, 25});

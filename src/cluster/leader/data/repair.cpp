@@ -330,9 +330,12 @@ Means Repairer::means_for(Dataset& dataset, const ShardRecord& shard, const Hold
   };
   work_left_ -= kWorkOfAPlan;
   Protection goal = goal_for(shard.placement);
-  // Workers that are leaving may let it have more than those that stay would. But not while new
-  // ones arrive to replace them, or they could never go.
-  if (settled_at_ <= cluster_.now) goal = strongest(goal, {kFullProtection.workers});
+  // Workers that are leaving may let it have more than those that stay would, such as a rack that
+  // an outage has cost it. But not while new ones arrive to replace them, or they could never go.
+  if (settled_at_ <= cluster_.now) {
+    const Index racks = must_leave(holdings) ? racks_had(cluster_, dataset) : 0;
+    goal = strongest(goal, up_to_full({kFullProtection.workers, racks}));
+  }
   if (purpose == WriteClass::rescue)
     return {sites_, targets_, can_own, can_send, up_to_full(goal), aim_.most_kept};
   return {sites_, roomy_, can_own, can_send, goal, aim_.most_kept};
