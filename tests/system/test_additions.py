@@ -115,7 +115,7 @@ def test_a_table_that_a_later_span_lacks_is_kept(case, tmp_path):
     out = tmp_path / "out"
     (tmp_path / "lull.toml").write_text("""
         grid = { size = [4.0, 2.0, 2.0], cells = [8, 16, 8] }
-        flow = { viscosity = 0.005, pressure_gradient = [[10.0, 0.01], [11.0, 0.0]] }
+        flow = { viscosity = 0.005, pressure_gradient = [[10.0, 1e-5], [11.0, 0.0]] }
         scalars = [{ name = "heat", bottom_value = 1, top_value = 0, buoyancy = 0.1, noise = 0.01 }]
         time = { end_time = 40.0 }
         statistics = { start_time = 0.0, every_steps = 1 }""")
