@@ -19,7 +19,7 @@ columns' names and tells NaNs apart; CBOR keeps only one NaN, so a blow-up would
 | In the leader's copy of an unsaved step | The row that is computed again replaces it |
 | As a file of rows, or an answer, is read | It is read again |
 | As it is packed for etcd | The term ends. The check at first came before the entry's checksum, which left a gap, and now reads the sealed entry |
-| In the request to etcd | The entry fails its checksum. The leader's memory replaces it with the next file of rows, but a change of leader before that loses the entry's rows |
+| In the request to etcd | The transaction reads back what it wrote, and is made again before anything is shown. That holds for every record. etcd cannot compare a put with a checksum, so nothing does it in one step |
 
 Rows of earlier logs and of packs have no stored seal, and get one as they are read. `pack` checks the seals once its run has a checksum, and `unpack` sends one.
 

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "base/base64.hpp"
 #include "base/wrong_bits.hpp"
 #include "case/packed_rows.hpp"
 #include "coordinator/test_cluster.hpp"
@@ -31,6 +32,40 @@ std::vector<Path> files_of(const TestCluster& cluster, int index) {
 }
 
 void damage(const Path& file) { File(file, O_WRONLY).write_at(1000, bytes_of("damage")); }
+
+TEST(RecordStore, AnEntryThatChangesOnItsWayToEtcdIsWrittenAgainBeforeItCounts) {
+  TestCluster cluster(1);
+  cluster.start_all();
+  const Site& site = cluster[0].site;
+  HttpsClient onward(site.own.etcd_client, site.cluster);
+  std::atomic<bool> flips = false, answers = true;
+  Descriptor listener = listen_on({site.own.etcd_client.host, 0});
+  EtcdClient etcd({site.own.etcd_client.host, port_of(listener)}, site.cluster);
+  const auto pass_on = [&](const IncomingRequest& request) {
+    std::string body = request.body;
+    if (flips.exchange(false)) body[body.find(to_base64("the rows")) + 1] ^= 1;
+    const HttpResponse response = onward.post(request.path, body, Seconds(20));
+    return answers.exchange(true) ? response : HttpResponse{503};
+  };
+  const HttpsServer between(
+      std::move(listener), site.cluster,
+      {[](const IncomingRequest&) { return Caller{}; },
+       [](const IncomingRequest&, std::uint64_t) { return nullptr; }, pass_on});
+  for (const bool is_answered : {true, false}) {
+    const std::string name = is_answered ? "one" : "other";
+    const auto write = [&](bool is_repeated) {
+      return etcd.swap(name, std::nullopt, "next", {{{name + "/rows", "the rows"}}}, Seconds(20),
+                       is_repeated);
+    };
+    flips = true;
+    answers = is_answered;
+    if (!is_answered) {
+      EXPECT_THROW(write(false), Unavailable);
+    }
+    EXPECT_EQ(write(!is_answered), "next");
+    EXPECT_EQ(etcd.get(name + "/rows", Seconds(20)), "the rows");
+  }
+}
 
 TEST(RecordStore, TheNextLeaderLoadsEveryCommittedBatchAfterARestart) {
   TestCluster cluster(1);

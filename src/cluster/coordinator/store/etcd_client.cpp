@@ -10,6 +10,7 @@ namespace {
 
 constexpr Index kPageKeys = 500;
 constexpr Index kLanes = 4;
+constexpr Index kMostWrites = 4;  // of one transaction
 constexpr Seconds kPagePatience(10);
 constexpr Seconds kMemberPatience(3);
 constexpr Seconds kProbePatience(1.5);
@@ -33,6 +34,35 @@ std::optional<std::string> only_value(const Json& range) {
 
 Json put(const std::string& key, const std::string& value) {
   return {{"request_put", {{"key", to_base64(key)}, {"value", to_base64(value)}}}};
+}
+
+Json read(const std::string& key) { return {{"request_range", {{"key", to_base64(key)}}}}; }
+
+// It ends by reading each of the keys in `changes.values`.
+Json transaction(const std::string& key, const std::optional<std::string>& expected,
+                 const std::string& next, const Changes& changes) {
+  Json condition = expected ? Json{{"target", "VALUE"}, {"value", to_base64(*expected)}}
+                            : Json{{"target", "VERSION"}, {"version", 0}};
+  condition["key"] = to_base64(key);
+  Json request;
+  request["compare"].push_back(condition);
+  request["failure"].push_back(read(key));
+  Json& operations = request["success"];
+  operations.push_back(put(key, next));
+  for (const auto& prefix : changes.removed_prefixes)
+    operations.push_back(Json{{"request_delete_range", key_range(prefix)}});
+  for (const auto& [changed, value] : changes.values)
+    operations.push_back(value ? put(changed, *value)
+                               : Json{{"request_delete_range", {{"key", to_base64(changed)}}}});
+  for (const auto& [changed, value] : changes.values) operations.push_back(read(changed));
+  return request;
+}
+
+bool reads_back(const Json& responses, const Changes& changes) {
+  std::size_t place = responses.size() - changes.values.size();
+  return std::ranges::all_of(changes.values, [&](const auto& change) {
+    return only_value(responses.at(place++).at("response_range")) == change.second;
+  });
 }
 
 }  // namespace
@@ -84,7 +114,7 @@ LookedUp EtcdClient::look_up(const std::string& key, Seconds patience) {
 // The put is in a branch that is never taken. It only keeps etcd from treating this as a read.
 std::optional<std::string> EtcdClient::get_latest(const std::string& key, Seconds patience) {
   Json request;
-  request["success"].push_back(Json{{"request_range", {{"key", to_base64(key)}}}});
+  request["success"].push_back(read(key));
   request["failure"].push_back(put("never", ""));
   return only_value(call("kv/txn", request, patience).at("responses").at(0).at("response_range"));
 }
@@ -129,28 +159,24 @@ void EtcdClient::read_pages(Json request, Index page_keys, const Visit& visit) {
   }
 }
 
+// A bit can flip between an entry's seal and etcd's log, and every member then stores it so. Hence
+// the transaction reads back what it has written, and is made again until that is right.
 std::optional<std::string> EtcdClient::swap(const std::string& key,
-                                            const std::optional<std::string>& expected,
+                                            std::optional<std::string> expected,
                                             const std::string& next, const Changes& changes,
-                                            Seconds patience) {
-  const Json named{{"key", to_base64(key)}};
-  Json condition = expected ? Json{{"target", "VALUE"}, {"value", to_base64(*expected)}}
-                            : Json{{"target", "VERSION"}, {"version", 0}};
-  condition.update(named);
-  Json request;
-  request["compare"].push_back(condition);
-  request["failure"].push_back(Json{{"request_range", named}});
-  Json& operations = request["success"];
-  operations.push_back(put(key, next));
-  for (const auto& prefix : changes.removed_prefixes)
-    operations.push_back(Json{{"request_delete_range", key_range(prefix)}});
-  for (const auto& [changed, value] : changes.values)
-    operations.push_back(value ? put(changed, *value)
-                               : Json{{"request_delete_range", {{"key", to_base64(changed)}}}});
-
-  const Json answer = call("kv/txn", request, patience);
-  if (answer.value("succeeded", false)) return next;
-  return only_value(answer.at("responses").at(0).at("response_range"));
+                                            Seconds patience, bool is_repeated) {
+  for (Index tries = 0; tries < kMostWrites; ++tries) {
+    const Json answer = call("kv/txn", transaction(key, expected, next, changes), patience);
+    const Json& responses = answer.at("responses");
+    if (!answer.value("succeeded", false)) {
+      const std::optional<std::string> held = only_value(responses.at(0).at("response_range"));
+      if (held != next || !is_repeated) return held;
+    } else if (reads_back(responses, changes)) {
+      return next;
+    }
+    expected = next;
+  }
+  fail<Unavailable>("etcd does not store what it is sent");
 }
 
 void EtcdClient::require_serving() {

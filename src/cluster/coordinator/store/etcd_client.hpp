@@ -58,11 +58,11 @@ class EtcdClient {
   using Visit = std::function<void(const std::string& key, std::string value)>;
   void scan(const std::string& prefix, Index revision, const Visit& visit);
   // If `key` holds `expected` (nothing: is absent), sets it to `next` and makes `changes`, all at
-  // once. Returns what `key` then holds.
-  std::optional<std::string> swap(const std::string& key,
-                                  const std::optional<std::string>& expected,
-                                  const std::string& next, const Changes& changes,
-                                  Seconds patience);
+  // once. Returns what `key` then holds. It `is_repeated` if an earlier call may have made it
+  // unseen.
+  std::optional<std::string> swap(const std::string& key, std::optional<std::string> expected,
+                                  const std::string& next, const Changes& changes, Seconds patience,
+                                  bool is_repeated = false);
 
   // A member serves once it has applied its own arrival in the cluster. A learner has no quorum.
   void require_serving();

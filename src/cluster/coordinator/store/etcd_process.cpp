@@ -67,7 +67,7 @@ Launch prepare(const Site& site, const std::vector<CoordinatorSettings>& members
       {"snapshot-count", "2000"},
       {"max-wals", "2"},
       {"quota-backend-bytes", std::to_string(database_quota().value_or(-1))},
-      {"max-txn-ops", "4096"},
+      {"max-txn-ops", "8192"},
       {"max-request-bytes", "10000000"},
       // The certificate is the proof. A machine with several interfaces may call from any of them.
       {version < EtcdVersion{3, 6, 0} ? "experimental-peer-skip-client-san-verification"

@@ -122,6 +122,7 @@ void Term::commit(const Changes& changes, std::optional<std::uint64_t> digest) {
   const std::string next = text_of_head(advanced);
   commit_began_ = monotonic_seconds();
   const Seconds patience = patience_ * slowness();
+  bool is_sent = false;
   for (Seconds wait = patience / 7;; wait = std::min(2 * wait, patience / 2)) {
     require_lasting();
     try {
@@ -129,7 +130,9 @@ void Term::commit(const Changes& changes, std::optional<std::uint64_t> digest) {
       // A proposal sent while etcd changes its own leader is lost without a word, so ask again
       // early; a slow disk needs longer. If the first one did commit, the head already reads
       // `next`.
-      if (etcd_.swap(kHeadKey, text_of_head(head_), next, changes, wait) != next) end();
+      const bool is_repeated = std::exchange(is_sent, true);
+      if (etcd_.swap(kHeadKey, text_of_head(head_), next, changes, wait, is_repeated) != next)
+        end();
       // If they have changed, too few may have it. Whoever stores the repetition has it too.
       if (require_voters() != voters) continue;
       if (!voters.empty()) voters_ = std::ssize(voters);
