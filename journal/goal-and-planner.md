@@ -80,3 +80,14 @@ about room is written twice. A first turn lets replaced copies go, and fallbacks
 The code was meant to shrink by a quarter, and grew from 3,600 lines to 4,200. The search and six ways to state the goal went, but the counting of bytes, moves, eviction and the warning are new.
 A dataset that is blocked is still looked at every 30 s, since a failed link lapses without an event.
 A move needs room for a whole dataset's new fragments beside its old ones, so a save that takes over about two fifths of the disks cannot get a new code for a further rack.
+
+## A fallback that goes for room leaves its goal behind
+
+The goal was read off the saves that a job keeps. A running job without room for two more saves gives up its safer fallback, so the goal fell with it, and a drain then ended at one rack
+(`SpareRoom.ADrainWaitsForTheRackOfAFallbackThatWentForRoom`). Keeping the fallback would stop the saves. So the job's progress now stores the racks that it is *owed*.
+
+The first idea needed no list of workers: any drained worker would be `draining` while a job is owed racks. But one that had long been `drained` would then go back to `draining` on a later
+outage, perhaps as its operator turns it off. So the record also names the workers that were draining when the fallback went, and only those wait.
+
+A drain that made a large cluster small was exempt from keeping racks, because the wide code can survive more racks than the narrow one ever could, and the drain would never end.
+It now waits for as many racks as the narrow code could give with the drained workers.

@@ -231,6 +231,39 @@ TEST(SpareRoom, AFallbackForASecondRackGoesBeforeASaveFillsTheDisks) {
   expect_new_saves_to_survive(run, 1);
 }
 
+TEST(SpareRoom, ADrainWaitsForTheRackOfAFallbackThatWentForRoom) {
+  WideJob run(25, 4, kEndless, 5);
+  for (auto& [name, machine] : run.world.machines.all) leave_room(machine, 1000);
+  run.world.machine(24).full_until = kForEver;
+  run.world.ask("drain", "w0024");
+  run.world.run_for(20);
+  run.world.replace_leader(1);
+  run.world.run_for(20);
+  expect_new_saves_to_survive(run, 1);
+  const Json worker = run.world.leader().workers()[24];
+  EXPECT_EQ(worker["state"], "draining");
+  EXPECT_THAT(worker.value("note", ""), testing::HasSubstr("2 racks"));
+  for (auto& [name, machine] : run.world.machines.all) machine.foreign_bytes = 0;
+  run.drain({24, 25});
+  run.stop({24, 25});
+  expect_new_saves_to_survive(run, 2);
+}
+
+TEST(SpareRoom, ADrainThatMakesALargeClusterSmallWaitsIfTheOtherRacksAreTooFew) {
+  for (const Index steps : {Index{10}, kEndless}) {
+    WideJob wide(24, 4, steps, 8);
+    const Index racks = wide.protection()["racks"];
+    ASSERT_GE(racks, 2);
+    for (Index n = 0; n < 24; ++n)
+      if (n % 8 >= 2) wide.world.ask("drain", wide.world.machine(n).info.name);
+    wide.world.run_for(120);
+    for (Index n = 0; n < 24; ++n)
+      if (wide.world.leader().workers()[n]["state"] == "drained") wide.stop({n, n + 1});
+    wide.world.run_for(30);
+    EXPECT_GE(wide.protection()["racks"], std::min<Index>(racks, 3)) << steps;
+  }
+}
+
 TEST(SpareRoom, OnTightDisksSavesSurviveSixWorkersInAboutTheRoomThatWasPlanned) {
   for (const auto& [racks, off] :
        {std::pair("aaaaaaaaaaaabbbbbbbbbbbb", 0), {"aaaaaaaaaabbbbbbbbccccccc", 1}}) {

@@ -38,8 +38,10 @@ bool is_in_use(const Cluster& cluster, const Worker& worker) {
          std::ranges::any_of(
              cluster.datasets,
              [&](auto& entry) { return needs_worker(cluster, entry.second, worker); }) ||
-         std::ranges::any_of(cluster.jobs,
-                             [&](auto& entry) { return saves_on(entry.second, name); });
+         std::ranges::any_of(cluster.jobs, [&](auto& entry) {
+           return saves_on(entry.second, name) ||
+                  (!worker.is_doomed() && owes_racks_to(cluster, entry.second, worker));
+         });
 }
 
 std::optional<std::string> why_still_draining(const Cluster& cluster, const Worker& worker) {
@@ -74,7 +76,17 @@ std::optional<std::string> why_still_draining(const Cluster& cluster, const Work
           "or free a disk, or else stop it and `millrace node remove` it to accept less protection",
           what, id.job);
   }
-  if (!worker.is_doomed()) return std::nullopt;
+  if (!worker.is_doomed()) {
+    for (const auto& [id, job] : cluster.jobs)
+      if (owes_racks_to(cluster, job, worker))
+        return fmt::format(
+            "the saves of job {} should survive the loss of {} racks, and lack room for that; add "
+            "a "
+            "worker or free a disk, or else stop it and `millrace node remove` it to accept less "
+            "protection",
+            id, goal_of(cluster, job).racks);
+    return std::nullopt;
+  }
   const auto has_room = [&](const StorageNode& node) {
     return !is_full(cluster.workers.at(node.name));
   };

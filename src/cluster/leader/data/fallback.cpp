@@ -141,6 +141,12 @@ void stand_in(Cluster& cluster, Job& job, const SavePoint& fallback, bool lacks_
 
 void let_go_for_room(Cluster& cluster, Job& job, const SavePoint& fallback) {
   stand_in(cluster, job, fallback, true);
+  OwedRacks& owed = job.progress().owed;
+  if (const Index racks = Scales(cluster, job).wanted_of(fallback).racks; racks > 1) {
+    owed.racks = std::max(owed.racks, racks);
+    for (const NodeName& node : holders_of(cluster, *dataset_of(cluster, job, fallback)))
+      if (cluster.workers.at(node).record.drained) owed.draining.insert(node);
+  }
   tell(cluster, job, "save", fmt::format("{} is let go, since saves lack room", name_of(fallback)));
 }
 
@@ -298,6 +304,11 @@ void tend_fallbacks(Cluster& cluster, Job& job) {
   note_protection(cluster, job, progress.save, progress.saved_protection);
   for (SavePoint& point : progress.fallbacks)
     note_protection(cluster, job, point.save, point.protection);
+  if (progress.owed.racks > 0 &&
+      progress.saved_protection.value_or(Protection{}).racks >= progress.owed.racks) {
+    progress.owed = {};
+    cluster.touch(job.id);
+  }
   drop_needless_fallbacks(cluster, job);
   watch_room(cluster, job);
 }

@@ -23,7 +23,7 @@ void make_room_for_saves(Cluster& cluster, Job& job);
 
 // Whether the job's later data is as safe as the fallback in all but racks beyond the first.
 bool is_only_for_further_racks(const Cluster& cluster, const Job& job, const SavePoint& fallback);
-// That lowers the job's goal, so its events say so.
+// The job's goal stays, and its events say what has gone.
 void give_up_for_room(Cluster& cluster, Job& job, const SavePoint& fallback);
 
 // Lets go of what has become needless. To be called every second or so.

@@ -18,7 +18,7 @@ Index most_racks_on(std::span<const StorageNode> nodes, const Protection& even, 
 }  // namespace
 
 Index racks_had(const Job& job) {
-  Index racks = 0;
+  Index racks = job.progress().owed.racks;
   for (const SavePoint& point : job.progress().save_points())
     if (point.protection) racks = std::max(racks, point.protection->racks);
   return racks;
@@ -42,9 +42,10 @@ Protection goal_of(const Cluster& cluster, Index had, const Worker* absent) {
   const std::vector<StorageNode> all = nodes_where(cluster, [&](const Worker& worker) {
     return stays(worker) || (!worker.record.down && !worker.is_doomed() && &worker != absent);
   });
-  if (all.size() > listed.size() &&
-      (std::ssize(all) >= kNodesForWideCode) == (std::ssize(listed) >= kNodesForWideCode))
-    goal.racks = std::clamp(most_racks_on(all, best_protection(all), had), goal.racks, had);
+  if (all.size() > listed.size()) {
+    const Protection even = weakest(best_protection(all), {goal.workers, had});
+    goal.racks = std::max(most_racks_on(all, even, had), goal.racks);
+  }
   return goal;
 }
 
@@ -65,6 +66,12 @@ Protection aim_on(const Cluster& cluster, std::span<const StorageNode> nodes,
   if (aim.racks < goal.racks && goal_of(cluster, 0).racks < goal.racks)
     aim.racks = most_racks_on(nodes, aim, goal.racks);
   return weakest(aim, most_that_is_kept(goal));
+}
+
+bool owes_racks_to(const Cluster& cluster, const Job& job, const Worker& worker) {
+  const Progress& progress = job.progress();
+  return !job.deleted && progress.owed.draining.contains(worker.name()) &&
+         progress.saved_protection.value_or(Protection{}).racks < goal_of(cluster, job).racks;
 }
 
 std::optional<std::string> lack_of_room(const Cluster& cluster, const Job& job) {

@@ -42,7 +42,7 @@ bool is_as_safe(const Cluster& cluster, const Placements& these, const Placement
 }
 
 // Workers that are being drained keep their part in a job's saves while those would be weaker
-// without them. One that has no copy of the last save may already have been shown as drained.
+// without them. One that the last save did without may already have been shown as drained.
 // Disks that are about to go would only make a save look safe, so they serve only if no other
 // stays.
 Nodes holders_for(const Cluster& cluster, const Job& job) {
@@ -60,7 +60,7 @@ Nodes holders_for(const Cluster& cluster, const Job& job) {
   Nodes all = nodes_where(cluster, [&](const Worker& worker) {
     return worker.record.drained && !worker.record.down && !is_full(worker) &&
            (!worker.is_doomed() || cluster.storage.empty()) &&
-           !shards_on(*last, worker.name()).empty();
+           (!shards_on(*last, worker.name()).empty() || owes_racks_to(cluster, job, worker));
   });
   if (all.empty()) return storage;
   // Cluster::storage learns of a drain at the next tick.

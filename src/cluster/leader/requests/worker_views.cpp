@@ -25,8 +25,8 @@ const Claim* shown_claim(const Cluster& cluster, const Worker& worker) {
 std::string standing_note(const Cluster& cluster, const Worker& worker) {
   if (worker.record.down) return worker.record.down_cause;
   if (worker.is_hung) return "its disk does not answer";
-  if (is_full(worker)) return "its disk is full, or cannot be written";
   if (const auto why = why_still_draining(cluster, worker)) return *why;
+  if (is_full(worker)) return "its disk is full, or cannot be written";
   if (has_only_its_floor(worker))
     return "its disk is full, but for the room that is held for saves";
   if (worker.unfit_until > cluster.now) return worker.note;

@@ -37,7 +37,8 @@ MILLRACE_JSON(PartAtWork, hold, place, folder, save)
 MILLRACE_JSON(SharedTransfer, at_work, ended, folders, name, save, contents, done, lapsed, user,
               repeated)
 MILLRACE_JSON(SavePoint, save, row, protection)
-MILLRACE_JSON(Progress, kept, inquiry, saved_protection, orders, fallbacks, failed_rebuilds,
+MILLRACE_JSON(OwedRacks, racks, draining)
+MILLRACE_JSON(Progress, owed, kept, inquiry, saved_protection, orders, fallbacks, failed_rebuilds,
               unannounced, transfers, life, ticket, cause, attempt, verified, abandoned, save,
               saved_row, saved_date, save_seconds, save_timings, seconds_per_step, started,
               departed, may_break, breaks, met_error, pauses_repaid, shrank_at, receipts)

@@ -248,6 +248,13 @@ struct SavePoint {
   bool operator==(const SavePoint&) const = default;
 };
 
+// What is left of a fallback that went for lack of room, until a save survives as many racks.
+struct OwedRacks {
+  Index racks = 0;
+  std::set<NodeName> draining;  // those of its holders that were being drained
+  bool operator==(const OwedRacks&) const = default;
+};
+
 // The part of a job that changes with every save.
 struct Progress {
   Life life;
@@ -268,6 +275,7 @@ struct Progress {
   std::optional<double> met_error;  // the `until_converged` that ended the job at that save
   std::optional<Protection> saved_protection;  // as in SavePoint
   std::vector<SavePoint> fallbacks;            // the earlier saves that it keeps, by step
+  OwedRacks owed;
   // One entry for each rebuild that has given other bits, or failed, since data was last lost.
   std::vector<Arithmetic> failed_rebuilds;
   KeptRecord kept;
