@@ -126,7 +126,8 @@ void require_no_idle_output(const Case& settings, const OutputSettings& before) 
 void require_working_buoyancy(const Case& settings, const ScalarSettings& scalar) {
   const auto& [bottom, top] = scalar.values;
   const bool varies = scalar.noise != 0 || scalar.fluxes != decltype(scalar.fluxes){} ||
-                      span_of_given_values(scalar) > 0 || ((bottom || top) && scalar.source != 0) ||
+                      span_of_given_values(scalar, value_drawn_to(settings, scalar)) > 0 ||
+                      ((bottom || top) && scalar.source != 0) ||
                       terms::mapped_sources(settings, scalar).greatest > 0;
   if (scalar.buoyancy != 0 && !varies)
     fail<BadInput>(

@@ -15,8 +15,8 @@ using NamedMaps = std::map<std::string, CellMap>;
 inline constexpr std::size_t kMostForces = 16;
 
 // The datasets that the file of each table may have.
-inline constexpr std::array<std::string_view, 6> kMapsOfForces{
-    "force_x", "force_y", "force_z", "source", "linear_drag", "quadratic_drag"};
+inline constexpr std::array<std::string_view, 7> kMapsOfForces{
+    "force_x", "force_y", "force_z", "source", "linear_drag", "quadratic_drag", "decay"};
 inline constexpr std::array<std::string_view, 1> kMapsOfSurface{"height"};
 
 // Gives those of `names` that the file has, or throws why it cannot.

@@ -258,8 +258,12 @@ double unturned_speed(const Case& settings) {
   return speed_under_stress(settings, stress_under_push(settings, mean_push(settings)[0]));
 }
 
-double span_of_given_values(const ScalarSettings& scalar) {
-  double least = INFINITY, greatest = -INFINITY;
+std::optional<double> value_drawn_to(const Case& settings, const ScalarSettings& scalar) {
+  return terms::mapped_decay(settings, scalar) > 0 ? std::optional(0.0) : std::nullopt;
+}
+
+double span_of_given_values(const ScalarSettings& scalar, std::optional<double> another) {
+  double least = another.value_or(INFINITY), greatest = another.value_or(-INFINITY);
   for (const auto* given : {&scalar.values.front(), &scalar.values.back(), &scalar.initial}) {
     if (!*given) continue;
     least = std::min(least, (*given)->least());
@@ -286,13 +290,15 @@ double scalar_spread(const Case& settings, const ScalarSettings& scalar) {
       flux * scalar.buoyancy != 0 ? portable::pow(flux * std::abs(scalar.buoyancy), 1.0 / 3) : 0;
   const double transfer = std::max({scalar.diffusivity(settings.flow),
                                     settings.flow.expected_friction_velocity / 15, plumes / 15});
-  return std::max({span_of_given_values(scalar), transfer > 0 ? flux / transfer : 0, scalar.noise});
+  return std::max({span_of_given_values(scalar, value_drawn_to(settings, scalar)),
+                   transfer > 0 ? flux / transfer : 0, scalar.noise});
 }
 
 double convective_speed(const Case& settings) {
   double fall = 0;
   for (const ScalarSettings& scalar : settings.scalars)
-    if (may_overturn(scalar) || terms::mapped_sources(settings, scalar).greatest > 0)
+    if (may_overturn(scalar) || terms::mapped_sources(settings, scalar).greatest > 0 ||
+        value_drawn_to(settings, scalar))
       fall += std::abs(scalar.buoyancy) * scalar_spread(settings, scalar);
   return kShareOfFreeFall * std::sqrt(fall * height_of(settings.grid));
 }

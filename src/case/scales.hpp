@@ -59,8 +59,10 @@ double stress_under_push(const Case& settings, double push);
 // The speed past the walls that the mean push along x would give without rotation.
 double unturned_speed(const Case& settings);
 
+// The value towards which something within the fluid draws a scalar, if anything does.
+std::optional<double> value_drawn_to(const Case& settings, const ScalarSettings& scalar);
 // From the least to the greatest of a scalar's values on the walls and in its initial profile.
-double span_of_given_values(const ScalarSettings& scalar);
+double span_of_given_values(const ScalarSettings& scalar, std::optional<double> another = {});
 // One over the longest step from `time` in which no drive, and no wall's value or flux, crosses
 // more than a small part of its range.
 double wall_change_rate(const Case& settings, double time);

@@ -60,7 +60,7 @@ double mean_rise(const Case& settings, const ScalarSettings& scalar, StepSpan sp
   if (!(span.dt > 0)) return 0;
   double rise = std::abs(scalar.source);
   for (const terms::MappedForce& force : terms::Forces::of(settings))
-    if (force.scalar == scalar.name)
+    if (force.scalar == scalar.name && force.maps.contains("source"))
       rise += mean_size_of(force.factor, span) * even_part_of(force.maps.at("source"));
   for (const Polyline& flux : scalar.fluxes)
     if (!flux.varies()) rise -= std::abs(flux.at(0)) / height_of(settings.grid);

@@ -60,6 +60,8 @@ std::optional<double> next_bound(const Case& settings, const ScalarSettings& sca
   const Grid& grid = settings.grid;
   const double spread = spread_of(grid, scalar, planes);
   if (bound < 0) bound = spread;
+  if (terms::mapped_decay(settings, scalar) > 0)  // which draws it towards 0
+    bound = std::max(bound, std::abs(moments_of(grid, planes).mean));
   const double most = raised(grid, scalar, bound, dt, planes) +
                       dt * terms::mapped_sources(settings, scalar).greatest;
   if (!std::isfinite(spread) || moments_of(grid, planes).deviation > kMargin * most)

@@ -309,7 +309,9 @@ class Judge {
     const Window& span = found_.total;
     for (std::size_t n = 0; n < settings_.scalars.size(); ++n) {
       const ScalarSettings scalar = settings_.scalars[n].within(span.first_time, span.last_time);
-      if ((scalar.values[0] || scalar.values[1]) && !scalar.has_unsteady_walls()) continue;
+      const bool is_tied =
+          scalar.values[0] || scalar.values[1] || value_drawn_to(settings_, scalar);
+      if (is_tied && !scalar.has_unsteady_walls()) continue;
       const Series all =
           course_.series_of([&](const WindowTotals& own) { return own.scalars.at(n).sum; });
       const auto sums = std::span(all.values).subspan(kept_.begin);

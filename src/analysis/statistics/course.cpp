@@ -77,7 +77,7 @@ Course::Course(const Case& settings, bool is_sheared, std::vector<double> weight
 }
 
 // Its spread is about the volume's mean, which rises for ever in a sealed channel with a source.
-// A wall that holds a value ties that mean to it, and the mean is then the last thing to settle.
+// A wall's value or a decay ties that mean to it, and the mean is then the last thing to settle.
 void Course::watch_scalar(const Case& settings, std::size_t n) {
   const ScalarSettings& scalar = settings.scalars[n];
   const double height = height_of(settings.grid);
@@ -87,11 +87,13 @@ void Course::watch_scalar(const Case& settings, std::size_t n) {
   });
   steady.push_back({fmt::format("the spread of {}'s profile", scalar.name), spread});
   const bool below = scalar.values[0].has_value(), above = scalar.values[1].has_value();
-  if (!below && !above) return;
+  const std::optional<double> drawn_to = value_drawn_to(settings, scalar);
+  if (!below && !above && !drawn_to) return;
   const Series level = series_of([&](const WindowTotals& totals) {
     const WindowTotals::Scalar& total = totals.scalars.at(n);
+    const double of_walls = (total.wall_value[below ? 0 : 1] + total.wall_value[above ? 1 : 0]) / 2;
     return total.sum / height -
-           (total.wall_value[below ? 0 : 1] + total.wall_value[above ? 1 : 0]) / 2;
+           (below || above ? of_walls : drawn_to.value_or(0) - origin_of(scalar));
   });
   const double source = std::abs(scalar.source) + terms::mapped_sources(settings, scalar).mean_size;
   const Series throughput = series_of([&](const WindowTotals& totals) {

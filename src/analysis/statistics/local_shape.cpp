@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "case/drives.hpp"
+#include "case/scales.hpp"
 #include "case/terms/forces.hpp"
 #include "grid/kept_heights.hpp"
 
@@ -38,7 +39,8 @@ std::array<bool, kMostScalars> levels_to_sum(const Case& settings, const Average
     const bool may_follow_phases =
         wanted.phases > 1 &&
         (scalar.has_unsteady_walls() || std::ranges::any_of(terms::Forces::of(settings), varies));
-    chosen.at(n++) = is_fed && !scalar.values[0] && !scalar.values[1] && !may_follow_phases;
+    chosen.at(n++) = is_fed && !scalar.values[0] && !scalar.values[1] &&
+                     !value_drawn_to(settings, scalar) && !may_follow_phases;
   }
   return chosen;
 }

@@ -67,8 +67,9 @@ Regime regime_of(const Case& settings, const Convergence& span) {
                 .fluid_shares = fluid_shares_of(settings),
                 .old_drags = OldDrags(settings)};
   for (std::size_t n = 0; const ScalarSettings& scalar : span.held.scalars)
-    regime.has_source.at(n++) =
-        scalar.source != 0 || terms::mapped_sources(span.held, scalar).greatest > 0;
+    regime.has_source.at(n++) = scalar.source != 0 ||
+                                terms::mapped_sources(span.held, scalar).greatest > 0 ||
+                                value_drawn_to(span.held, scalar);
   return regime;
 }
 

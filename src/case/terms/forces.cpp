@@ -17,14 +17,19 @@ Forces::Kind kind_of(std::string_view name) {
   return static_cast<Forces::Kind>(std::ranges::find(kMapsOfForces, name) - kMapsOfForces.begin());
 }
 
-std::string read_scalar(const Section& section, bool has_source, const Case& c) {
+bool is_of_scalar(Forces::Kind kind) { return kind == Forces::kSource || kind == Forces::kDecay; }
+
+std::string read_scalar(const Section& section, const NamedMaps& maps, const Case& c) {
   const auto given = section.find("scalar");
-  if (!has_source) {
-    if (given) given->reject("has an effect only if the file has a dataset source");
+  const bool has_source = maps.contains("source");
+  if (!has_source && !maps.contains("decay")) {
+    if (given) given->reject("has an effect only if the file has a dataset source or decay");
     return "";
   }
   if (c.scalars.empty())
-    section.find("path")->reject("names a file with a source, but the case has no [[scalars]]");
+    section.find("path")->reject(
+        fmt::format("names a file with a {}, but the case has no [[scalars]]",
+                    has_source ? "source" : "decay"));
   if (!given && c.scalars.size() == 1) return c.scalars.front().name;
   std::vector<std::string_view> names;
   names.reserve(c.scalars.size());
@@ -34,15 +39,17 @@ std::string read_scalar(const Section& section, bool has_source, const Case& c) 
 
 MappedForce read_force(const Section& section, const Case& c) {
   MappedForce force{maps_of(section, kMapsOfForces, c.grid)};
-  force.scalar = read_scalar(section, force.maps.contains("source"), c);
+  force.scalar = read_scalar(section, force.maps, c);
   const auto factor = section.find("factor");
   if (factor) force.factor = read_in_time(*factor);
   for (const auto& [name, map] : force.maps) {
     if (kind_of(name) < Forces::kLinearDrag) continue;
+    const char* const what = kind_of(name) == Forces::kDecay ? "a decay" : "a drag";
     if (map.least() < 0)
       section.find("path")->reject(fmt::format(
-          "names a file whose {} falls to {:.4g}; a drag is 0 or more", name, map.least()));
-    if (factor && force.factor.least() < 0) factor->reject("must be 0 or more for a drag");
+          "names a file whose {} falls to {:.4g}; {} is 0 or more", name, map.least(), what));
+    if (factor && force.factor.least() < 0)
+      factor->reject(fmt::format("must be 0 or more for {}", what));
   }
   return force;
 }
@@ -65,7 +72,7 @@ using Shares = std::array<Forces::Share, kHolders.size()>;
 // `whole` has the map's lines.
 Shares shares_of(const CellMap& map, const MapLines& whole, Forces::Kind kind, const Case& c) {
   Shares shares;
-  if (kind == Forces::kAlongY || kind == Forces::kSource) return shares;
+  if (kind == Forces::kAlongY || is_of_scalar(kind)) return shares;
   const Box& window = map.window();
   const std::span<const float> all = map.values();
   const bool may_be_held = kind >= Forces::kLinearDrag && !wall_survey_of(c).covers.empty();
@@ -111,8 +118,16 @@ KeyTable Forces::keys() {
       c.own.edit<Settings>().all.push_back(std::move(force));
     }
   };
+  // It only gives the stored case a version that earlier releases refuse.
+  const Setting decays{"forces.decays",
+                       [](const Case& c) {
+                         return Json(std::ranges::any_of(of(c), [](const MappedForce& force) {
+                           return force.maps.contains("decay");
+                         }));
+                       },
+                       [](Case& /*settings*/, const Json& /*json*/) {}, kVersionOfDeclaredInputs};
   return {.keys = {{.name = "forces",
-                    .settings = {since(kVersionOfThingsInFlow, OWN_SETTING(forces, all))},
+                    .settings = {since(kVersionOfThingsInFlow, OWN_SETTING(forces, all)), decays},
                     .read = read,
                     .members = {"path", "factor", "scalar", "tile", "data"}}}};
 }
@@ -130,7 +145,7 @@ Traits Forces::traits(const Case& settings) {
       const bool along_x = map.period().x.size() > 1, along_z = map.period().z.size() > 1;
       traits.tied_in_x |= along_x;
       traits.tied_in_z |= along_z;
-      turns |= kind_of(name) == kAlongZ || (kind_of(name) != kSource && along_x && along_z);
+      turns |= kind_of(name) == kAlongZ || (!is_of_scalar(kind_of(name)) && along_x && along_z);
     }
   }
   traits.no_cross_flow = traits.stress_along_x = !turns;
@@ -147,8 +162,11 @@ Limits Forces::limits(const Case& settings) {
       if (map.period().x.size() > 1)
         frequency = std::max(
             frequency, kFrequencyOfPassing * std::abs(settings.flow.frame_velocity) / grid.dx());
+  double damping = sizes(settings, kLinearDrag).greatest;
+  for (const ScalarSettings& scalar : settings.scalars)
+    damping = std::max(damping, mapped_decay(settings, scalar));
   return {.drive_frequency = frequency,
-          .damping = sizes(settings, kLinearDrag).greatest,
+          .damping = damping,
           .drag = sizes(settings, kQuadraticDrag).greatest};
 }
 
@@ -156,7 +174,7 @@ Forces::Sizes Forces::sizes(const Case& settings, Kind kind, std::string_view sc
   Sizes all;
   for (const MappedForce& force : of(settings))
     for (const auto& [name, map] : force.maps) {
-      if (kind_of(name) != kind || (kind == kSource && force.scalar != scalar)) continue;
+      if (kind_of(name) != kind || (is_of_scalar(kind) && force.scalar != scalar)) continue;
       all.greatest += size_of(force.factor) * map.strongest();
       all.mean_size += size_of(force.factor) * map.mean_size();
     }
@@ -190,7 +208,8 @@ Forces::Forces(const Case& settings) : settings_(&settings) {
       const Kind kind = kind_of(name);
       const MapLines lines(map);
       parts.push_back({lines, shares_of(map, lines, kind, settings), kind,
-                       kind + static_cast<int>(kind == kSource ? scalar : 0), &force.factor,
+                       is_of_scalar(kind) ? kComponents + static_cast<int>(scalar) : kind,
+                       &force.factor,
                        strongest_by_plane(map, size_of(force.factor), settings.grid.ny())});
     }
   }
@@ -200,11 +219,14 @@ Forces::Forces(const Case& settings) : settings_(&settings) {
 PlaneRates Forces::rates(const Survey& plane) const {
   const Horizontal wind = plane.stream - Horizontal{-settings_->flow.frame_velocity, 0};
   PlaneRates rates;
+  std::array<double, kMostFields> decays{};
   for (const Part& part : parts_) {
+    if (part.kind == kDecay) decays.at(part.target) += part.strongest[plane.j];
     if (part.kind == kLinearDrag) rates.damping += part.strongest[plane.j];
     if (part.kind == kQuadraticDrag)
       rates.drag += 2 * part.strongest[plane.j] * (wind.magnitude() + plane.gusts);
   }
+  rates.damping = std::max(rates.damping, std::ranges::max(decays));
   return rates;
 }
 

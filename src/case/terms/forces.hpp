@@ -1,4 +1,4 @@
-// A user's own forces, drags and sources, from maps that stand in the walls' frame.
+// A user's own forces, drags, sources and sinks, from maps that stand in the walls' frame.
 // docs/accuracy/equations.md states them.
 #pragma once
 
@@ -11,9 +11,9 @@ namespace millrace::inline cases::terms {
 struct MappedForce {
   NamedMaps maps;       // some of kMapsOfForces
   Polyline factor = 1;  // of them all, in time
-  std::string scalar;   // that which the source feeds; empty if there is none
+  std::string scalar;   // that of the source and the decay; empty if there is neither
 
-  bool moves_fluid() const { return maps.size() > (scalar.empty() ? 0 : 1); }
+  bool moves_fluid() const { return maps.size() > maps.count("source") + maps.count("decay"); }
   bool operator==(const MappedForce&) const = default;
 };
 
@@ -27,7 +27,7 @@ class Forces {
   };
 
   // In the order of kMapsOfForces.
-  enum Kind { kAlongX, kAlongY, kAlongZ, kSource, kLinearDrag, kQuadraticDrag };
+  enum Kind { kAlongX, kAlongY, kAlongZ, kSource, kLinearDrag, kQuadraticDrag, kDecay };
 
   // Of all the maps of one kind together, times their factors.
   struct Sizes {
@@ -44,7 +44,7 @@ class Forces {
   static bool acts(const Case& settings) { return !of(settings).empty(); }
   static Traits traits(const Case& settings);
   static Limits limits(const Case& settings);
-  // Sources count only if they feed the scalar of that name. It does not allocate.
+  // Sources and decays count only for the scalar of that name. It does not allocate.
   static Sizes sizes(const Case& settings, Kind kind, std::string_view scalar = {});
   // Of a force or a drag, with its sign: over the volume, and between two times that may be equal.
   // It leaves out the drag that the walls hold.
@@ -65,7 +65,7 @@ class Forces {
     double weight(int field) const {
       if (field == kV && j == 0) return 0;
       if (kind < kLinearDrag) return field == target ? factor : 0;
-      return field < kComponents ? -factor : 0;
+      return (kind == kDecay ? field == target : field < kComponents) ? -factor : 0;
     }
     template <class Cells>
     MILLRACE_FORMULA auto at(const Cells& cells, int field) const {
@@ -80,6 +80,7 @@ class Forces {
         value = multiply_add(field == kV ? share_below : 0.5, behind - value, value);
       }
       if (kind < kLinearDrag) return value;
+      if (field >= kComponents) return value * (cells.at(field) + level);
       const Horizontal stream = field == kV ? stream_on_face : stream_at_centre;
       value = value * (cells.at(field) + stream.of(field));
       if (kind == kLinearDrag) return value;
@@ -102,12 +103,13 @@ class Forces {
     const MapLines* lines = nullptr;
     const Share* shares = nullptr;  // by Holder
     Kind kind = kAlongX;
-    int target = kU;  // the field of a force or a source
+    int target = kU;  // the field of a force, a source or a decay
     Index j = 0;
     double factor = 0;
     double travelled = 0;  // by the grid, in cells
     double share_below = 0;
     Horizontal stream_at_centre, stream_on_face;  // the mean flow, in the walls' frame
+    double level = 0;                             // the mean of the scalar that decays
   };
 
   explicit Forces(const Case& settings);
@@ -126,7 +128,8 @@ class Forces {
                    distance_travelled(*settings_, where.time) / where.grid.dx(),
                    where.share_below(),
                    where.mean_flow(kU) - walls,
-                   where.mean_flow(kV) - walls});
+                   where.mean_flow(kV) - walls,
+                   part.kind == kDecay ? where.mean(part.target) : 0});
   }
   PlaneRates rates(const Survey& plane) const;
 
@@ -148,6 +151,11 @@ class Forces {
 // Of the maps that feed a scalar.
 inline Forces::Sizes mapped_sources(const Case& settings, const ScalarSettings& scalar) {
   return Forces::sizes(settings, Forces::kSource, scalar.name);
+}
+
+// The highest rate at which the maps remove it.
+inline double mapped_decay(const Case& settings, const ScalarSettings& scalar) {
+  return Forces::sizes(settings, Forces::kDecay, scalar.name).greatest;
 }
 
 }  // namespace millrace::inline cases::terms

@@ -154,7 +154,7 @@ class MapFile {
     // MATLAB keeps its own records under #refs#.
     if (name.starts_with('#')) return;
     // Even one number may be meant for a uniform map.
-    static const std::regex of_map("force|drag|source", std::regex::icase);
+    static const std::regex of_map("force|drag|source|decay", std::regex::icase);
     if (std::ranges::count(other.shape, 1) == std::ssize(other.shape) &&
         std::regex_search(name, of_map))
       return maps_.push_back(name);

@@ -116,7 +116,8 @@ double mapped_forces(const WholeGrid& whole, const Level& now, int field, Cell c
                  : 0;
     };
     if (field >= kComponents) {
-      if (force.scalar == settings.scalars[field - kComponents].name) rate += given("source");
+      if (force.scalar == settings.scalars[field - kComponents].name)
+        rate += given("source") - given("decay") * whole.at(now, field, cell);
       continue;
     }
     const Vector u = relative_velocity(whole, now, field, cell, {});

@@ -97,7 +97,8 @@ void add_maps(Case& settings) {
            {"quadratic_drag", random_map(ny, nz, nx)}},
           Polyline::through({{0, 0.5}, {0.2, 0.9}, {1, 1}})}};
   if (!settings.scalars.empty())
-    all.push_back({{{"source", random_map(ny, nz, nx)}}, -2, settings.scalars.back().name});
+    all.insert(all.end(), {{{{"source", random_map(ny, nz, nx)}}, -2, settings.scalars.back().name},
+                           {{{"decay", random_map(ny, 1, nx)}}, 3, settings.scalars.front().name}});
 }
 
 void add_ground(int trial, Case& settings) {

@@ -98,6 +98,10 @@ inline constexpr std::array kFeatures = std::to_array<Feature>({
     {"jet", kOf<terms::Forces>, [](Draft& d) {
        d.add("forces", "path = {}, factor = {}", d.hill("force_z", d.side()), d.steady(0.5 * d.strength));
      }},
+    {"smoke", kOf<terms::Forces>, [](Draft& d) {
+       d.add("scalars", "name = 'smoke', bottom_flux = 0.1, initial = 0.5");
+       d.add("forces", "path = {}, factor = 6, scalar = 'smoke'", d.hill("decay", 1));
+     }},
     {"turbine", kOf<terms::Turbines>, [](Draft& d) {
        d.add("turbines", "position = {}, diameter = {}, thrust_coefficient = {}, yaw = {}",
              d.place(0.25, 0.6, 0.4), 0.55 * d.height, 1.33 * d.strength, 15 * d.side());

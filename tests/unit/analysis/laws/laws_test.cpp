@@ -322,7 +322,7 @@ TEST(Features, EachActsAndOnlyTheseAreRefused) {
   EXPECT_THAT(refused,
               testing::ElementsAre("wind_and_pulse", "ground_and_slide", "ground_and_swing",
                                    "ground_and_wave", "ground_and_canopy", "ground_and_heat",
-                                   "ground_and_fumes", "ground_and_dye"));
+                                   "ground_and_fumes", "ground_and_dye", "ground_and_smoke"));
 }
 
 }  // namespace
