@@ -4,9 +4,9 @@ set -euo pipefail
 
 declare -A sets=(
   [build]="g++ make cmake ninja-build pkg-config patchelf python3 etcd-server libasio-dev libcli11-dev
-           libboost-dev libcpp-httplib-dev libeigen3-dev libfmt-dev libhdf5-dev libhwy-dev
+           libboost-dev libeigen3-dev libfmt-dev libhdf5-dev libhwy-dev
            libipsec-mb-dev libisal-dev liblzf-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
-           nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev libbrotli-dev libcurl4-openssl-dev"
+           nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev libcurl4-openssl-dev"
   [test]="libgtest-dev libgmock-dev librapidcheck-dev libbenchmark-dev python3 python3-pytest
           python3-pytest-xdist python3-pytest-timeout python3-numpy python3-scipy python3-h5py
           python3-xarray python3-h5netcdf python3-matplotlib python3-pandas python3-pip

@@ -1,13 +1,13 @@
 #include "cluster/client/client.hpp"
 
 #include <fmt/ranges.h>
-#include <httplib.h>
 
 #include <fstream>
 #include <thread>
 
 #include "base/clock.hpp"
 #include "base/json.hpp"
+#include "cluster/protocol/https_connection.hpp"
 #include "cluster/protocol/local_identity.hpp"
 #include "cluster/protocol/percent_coding.hpp"
 
@@ -23,13 +23,15 @@ constexpr double kFirstHandshakeSeconds = 1;
 constexpr double kDownSeconds = 4;
 constexpr double kLongestPauseSeconds = 0.25;
 
-std::string describe(httplib::Error error) {
-  switch (error) {
-    case httplib::Error::Connection:
+using Failure = HttpsConnection::Failure;
+
+std::string describe(Failure failure) {
+  switch (failure) {
+    case Failure::no_connection:
       return "cannot connect";
-    case httplib::Error::SSLServerVerification:
+    case Failure::untrusted:
       return "its certificate does not match this folder's ca.pem";
-    case httplib::Error::SSLLoadingCerts:
+    case Failure::no_authority:
       return "cannot read this folder's ca.pem";
     default:
       return "no answer";
@@ -41,7 +43,7 @@ Json object_in(const std::string& body) {
   return parsed.is_object() ? parsed : Json::object();
 }
 
-[[noreturn]] void throw_for(const httplib::Response& response) {
+[[noreturn]] void throw_for(const HttpsConnection::Answer& response) {
   const Json body = object_in(response.body);
   const std::string message = body.value("error", fmt::format("HTTP status {}", response.status));
   if (body.value("temporary", false)) throw Unreachable(message);
@@ -73,35 +75,24 @@ class Client::Connection {
     http_.reset();
   }
 
-  httplib::Result send(const HttpRequest& request, double handshake_seconds,
-                       httplib::Headers headers = {}) {
-    if (!http_) open();
+  HttpsConnection::Answer send(const HttpRequest& request, double handshake_seconds,
+                               std::vector<std::string> headers = {}) {
+    if (!http_)
+      http_ = std::make_unique<HttpsConnection>(
+          address_, HttpsConnection::Credentials{folder_.authority_file()});
     if (const std::string identity = local_identity(folder_); !identity.empty())
-      headers.emplace(kFolderHeader, identity);
-    http_->set_connection_timeout(Seconds(handshake_seconds));
-    http_->set_read_timeout(Seconds(kAnswerSeconds + request.work_seconds));
-    http_->set_write_timeout(Seconds(kAnswerSeconds + request.work_seconds));
-    if (request.method == "GET") return http_->Get(request.path, headers);
-    if (request.method == "PUT")
-      return http_->Put(request.path, headers, request.body, request.content_type);
-    return http_->Post(request.path, headers, request.body, request.content_type);
+      headers.push_back(fmt::format("{}: {}", kFolderHeader, identity));
+    if (request.method != "GET") headers.push_back("Content-Type: " + request.content_type);
+    return http_->send({request.method, request.path, token_, std::move(headers), request.body,
+                        Seconds(handshake_seconds),
+                        Seconds(kAnswerSeconds + request.work_seconds)});
   }
 
  private:
-  void open() {
-    http_ = std::make_unique<httplib::SSLClient>(address_.host, address_.port);
-    http_->set_ca_cert_path(folder_.authority_file());
-    http_->enable_server_certificate_verification(true);
-    http_->set_bearer_token_auth(token_);
-    http_->set_keep_alive(true);
-    http_->set_tcp_nodelay(true);
-    http_->set_url_encode(false);
-  }
-
   Address address_;
   ClusterFolder folder_;
   std::string token_;
-  std::unique_ptr<httplib::SSLClient> http_;
+  std::unique_ptr<HttpsConnection> http_;
 };
 
 Client::Client(ClusterFolder folder, std::function<void()> check)
@@ -136,33 +127,32 @@ std::string Client::send(const HttpRequest& request) {
   bool timed_out = false;
   std::string postponement;
   // A try that is given up may still arrive, even after later requests.
-  httplib::Headers headers{{"Idempotency-Key", to_hex(random_bytes(16))}};
+  std::vector<std::string> headers{"Idempotency-Key: " + to_hex(random_bytes(16))};
   if (request.body_checksum)
-    headers.emplace("Body-XXH3", fmt::format("{:016x}", *request.body_checksum));
+    headers.push_back(fmt::format("Body-XXH3: {:016x}", *request.body_checksum));
   for (std::size_t tries = 1;; ++tries) {
     check_();
     Connection& connection = connections_[current_];
     const double sent = monotonic_seconds();
     auto answer =
         connection.send(request, tries <= count ? kFirstHandshakeSeconds : kAnswerSeconds, headers);
-    const bool is_own = answer && answer->status != kMisdirected;
+    const bool is_own = answer && answer.status != kMisdirected;
     ever_heard_ = ever_heard_ || is_own;
-    if (is_own && answer->status != kUnavailable) {
+    if (is_own && answer.status != kUnavailable) {
       remember_leader();
-      if (answer->status / 100 != 2) throw_for(*answer);
-      return std::move(answer->body);
+      if (answer.status / 100 != 2) throw_for(answer);
+      return std::move(answer.body);
     }
     heard = heard || is_own;
-    const bool connected =
-        answer.error() == httplib::Error::Read || answer.error() == httplib::Error::Write;
+    const bool connected = answer.failure == Failure::no_answer;
     timed_out = timed_out || (connected && monotonic_seconds() - sent >= kAnswerSeconds);
-    const Json refusal = answer ? object_in(answer->body) : Json::object();
+    const Json refusal = answer ? object_in(answer.body) : Json::object();
     if (refusal.value("behind", false)) throw Behind(refusal.value("error", ""));
     if (refusal.value("postponed", false)) postponement = refusal.value("error", "");
     if (request.method != "GET" && (connected || refusal.value("in_doubt", false)))
       may_have_repeated_ = true;
     failures[current_] = fmt::format("{}: {}", connection.address().text(),
-                                     refusal.value("error", describe(answer.error())));
+                                     refusal.value("error", describe(answer.failure)));
     tried[current_] = true;
     const bool ends_round = tries % count == 0;
     if (ends_round) {
@@ -256,7 +246,7 @@ Json Client::order(const std::string& path) { return order(path, Json::object())
 
 bool Client::is_ready(std::size_t coordinator) {
   const auto answer = connections_.at(coordinator).send({"GET", "/v1/health"}, kAnswerSeconds);
-  return answer && object_in(answer->body).value("ready", false);
+  return answer && object_in(answer.body).value("ready", false);
 }
 
 std::string job_path(const std::string& job) { return "/v1/jobs/" + escaped(job); }

@@ -1,11 +1,11 @@
 #include <fcntl.h>
-#include <httplib.h>
 
 #include <random>
 
 #include "base/base64.hpp"
 #include "base/wrong_bits.hpp"
 #include "case/packed_rows.hpp"
+#include "cluster/protocol/https_connection.hpp"
 #include "coordinator/test_cluster.hpp"
 #include "flipped_bit.hpp"
 
@@ -214,9 +214,8 @@ TEST(RecordStore, EtcdIsClosedToAClientWithoutTheCoordinatorsKey) {
   TestCluster cluster(1);
   cluster.start_all();
   for (const Address& address : {cluster.settings(0).etcd_client, cluster.settings(0).etcd_peer}) {
-    httplib::SSLClient stranger(address.host, address.port);
-    stranger.set_ca_cert_path(cluster.folder().authority_file());
-    EXPECT_FALSE(stranger.Get("/version"));
+    HttpsConnection stranger(address, {cluster.folder().authority_file()});
+    EXPECT_FALSE(stranger.send({"GET", "/version", "", {}, {}, Seconds(5), Seconds(5)}));
     EXPECT_EQ(HttpsClient(address, cluster.folder()).post("/nothing", "", Seconds(5)).status, 404);
   }
 }

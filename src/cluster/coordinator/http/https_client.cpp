@@ -1,11 +1,6 @@
 #include "cluster/coordinator/http/https_client.hpp"
 
-#include <httplib.h>
-
-#ifdef __SANITIZE_THREAD__
-// libcpp-httplib is not instrumented, so the sanitizer misses the guards of its static variables.
-extern "C" const char* __tsan_default_suppressions() { return "race:HttpsClient::send\n"; }
-#endif
+#include "cluster/protocol/https_connection.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -13,25 +8,14 @@ namespace {
 // Well short of the time after which a server closes an idle connection.
 constexpr double kLongestIdleSeconds = 20;
 
-// Not inlined, so that its caller appears in the sanitizer's stacks.
-[[gnu::noinline]] httplib::Result send_through_library(httplib::SSLClient& client,
-                                                       const std::string& path,
-                                                       const std::string* body) {
-  return body ? client.Post(path, *body, kJsonType) : client.Get(path);
-}
-
 }  // namespace
 
 struct HttpsClient::Connection {
   Connection(const Address& address, const ClusterFolder& cluster)
-      : client(address.host, address.port, cluster.certificate_file(), cluster.private_key_file()) {
-    client.set_ca_cert_path(cluster.authority_file());
-    client.set_keep_alive(true);
-    client.set_tcp_nodelay(true);
-    client.set_address_family(AF_INET);
-  }
+      : https(address,
+              {cluster.authority_file(), cluster.certificate_file(), cluster.private_key_file()}) {}
 
-  httplib::SSLClient client;
+  HttpsConnection https;
   double last_used = 0;
 };
 
@@ -62,25 +46,25 @@ HttpResponse HttpsClient::get(const std::string& path, const std::string& token,
 HttpResponse HttpsClient::send(const std::string& path, const std::string* body,
                                const std::string& token, Seconds patience) {
   auto connection = take_connection();
-  httplib::SSLClient& client = connection->client;
-  const auto timeout = std::chrono::duration_cast<std::chrono::milliseconds>(patience);
-  client.set_connection_timeout(timeout);
-  client.set_read_timeout(timeout);
-  client.set_write_timeout(timeout);
-  client.set_bearer_token_auth(token);
-  auto result = send_through_library(client, path, body);
+  HttpsConnection::Request request{"GET", path, token, {}, {}, patience, patience};
+  if (body != nullptr) {
+    request.method = "POST";
+    request.headers = {fmt::format("Content-Type: {}", kJsonType)};
+    request.body = *body;
+  }
+  HttpsConnection::Answer result = connection->https.send(request);
 
   const std::lock_guard lock(mutex_);
   if (!result) {
     idle_.clear();  // they lead to the same process
     fail<Unavailable>("{} does not answer{}", address_.text(),
-                      result.error() == httplib::Error::SSLServerVerification
+                      result.failure == HttpsConnection::Failure::untrusted
                           ? " with a certificate of this cluster"
                           : "");
   }
   connection->last_used = monotonic_seconds();
   idle_.push_back(std::move(connection));
-  return {result->status, std::move(result->body), result->get_header_value("Content-Type")};
+  return {result.status, std::move(result.body), std::move(result.content_type)};
 }
 
 }  // namespace millrace::coordinator
