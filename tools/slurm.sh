@@ -117,7 +117,11 @@ await_release() {
 
 if [ -n "${MILLRACE_SLURM_NODE:-}" ]; then
   case $1 in
-    coordinator | worker) note_pid "${3%/*}" "$1" && MILLRACE_SHELTERED=1 exec millrace "$@" ;;
+    coordinator | worker)
+      note_pid "${3%/*}" "$1"
+      [ "$1" != worker ] || : > "${3%/*}/node-${SLURM_PROCID:-0}"
+      MILLRACE_SHELTERED=1 exec millrace "$@"
+      ;;
     *) trap '' TERM && "$@" ;;
   esac
   exit
@@ -210,6 +214,10 @@ await() {
 }
 
 has_workers() { (($(millrace nodes --json | grep -cE '^    "state": "(idle|busy|drain.*)"') >= $1)); }
+
+is_data_shared() { (($(count_of "$data"/node-*) > 1)); }
+
+have_nodes_shown_themselves() { is_data_shared || has_workers "$workers"; }
 
 has_had() { read -rt 0 -u "$1"; }
 
@@ -462,7 +470,8 @@ start_cluster() {
   notice_step=$!
   "${on_nodes[@]}" "$self" await_release "$data" &
   release_step=$!
-  await has_workers "$workers" || { say "too few workers have started" && exit 1; }
+  await have_nodes_shown_themselves || { say "too few workers have started" && exit 1; }
+  ! is_data_shared || refuse "the nodes share ${data%/*}; set TMPDIR to a folder on each node's own disk"
 }
 
 release_saves() {

@@ -32,7 +32,7 @@ for node in $nodes; do
   [[ $SLURM_PROCID != "${HUNG:-}" || $2 != "${HUNG_IN:-take_parts}" ]] || { sleep inf & continue; }
   own=()
   [[ $2 != worker ]] || own=(--name "node-${node#*:}" --threads 1)
-  "${@/#$TMPDIR/$TMPDIR/$node}" "${own[@]}" &
+  "${@/#$TMPDIR/${SHARED:-$TMPDIR/$node}}" "${own[@]}" &
 done
 trap 'kill $(jobs -pr); wait' TERM
 wait""",

@@ -51,3 +51,8 @@ def test_a_finished_job_can_be_extended_on_another_slurm_cluster(allocation, cas
     out = tmp_path / "out"
     assert status_of(allocation(case(), out, SLURM_CLUSTER_NAME="first")) == 0
     assert status_of(allocation(case(), out, "2h", "--steps", "50", SLURM_JOB_ID="8")) == 0
+
+
+def test_nodes_that_share_their_temporary_folder_are_refused(allocation, case, tmp_path):
+    assert status_of(allocation(case(), tmp_path / "out", SHARED=str(tmp_path / "scratch"))) == 2
+    assert "set TMPDIR" in (tmp_path / "log").read_text()
