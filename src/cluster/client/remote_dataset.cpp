@@ -59,11 +59,9 @@ struct Target {
   WordSum take(std::string bytes, std::string_view name) const {
     const Index expected =
         is_split ? PackedParts::bytes(box(), is_float()) : box().size() * Index{sizeof(double)};
-    // A coordinator of an earlier release gives no sum.
-    const bool is_summed = std::ssize(bytes) == expected + Index{sizeof(WordSum)};
-    if (!is_summed && std::ssize(bytes) != expected)
+    if (std::ssize(bytes) != expected + Index{sizeof(WordSum)})
       fail("the cluster sent {} bytes for {} values of {}", bytes.size(), box().size(), name);
-    const WordSum sum = word_sum(bytes_of(bytes).subspan(is_summed ? expected : 0));
+    const WordSum sum = word_sum(bytes_of(bytes).subspan(expected));
     if (!is_split) {
       copy_overlap(View::packed(reinterpret_cast<double*>(bytes.data()), box()),
                    std::get<View>(values));
