@@ -74,10 +74,11 @@ patchelf --add-needed libarc4random.so "$root/bin/millrace"
 # shellcheck disable=SC2016  # the loader expands $ORIGIN
 patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$root/bin/millrace"
 ln -s bin/millrace "$root/millrace"
-cp -r "$source"/{README.md,CHANGELOG.md,changelog,CONTRIBUTING.md,LICENSE,docs,journal,cases,tools} "$root"
+cp -r "$source"/{README.md,CHANGELOG.md,changelog,LICENSE,docs,cases,tools} "$root"
 ln -s ../tools/slurm.sh "$root/bin/millrace-slurm"
 install -D -m 644 -t "$root/python" "$source"/python/{pyproject.toml,setup.py}
 install -D -m 644 -t "$root/python/millrace" "$source"/python/millrace/{*.py,py.typed}
+/usr/bin/python3 "$source/scripts/unlink_absent.py" "$root"
 
 # These are compiled in.
 for package in libasio-dev libboost1.74-dev libcli11-dev libeigen3-dev nlohmann-json3-dev; do

@@ -8,6 +8,7 @@ import sys
 import pytest
 
 from cluster import BINARY, ROOT, read_rows
+from test_manual import links_in
 
 # Offers two updates. That of xxhash is the installed library with a mark, and zlib's cannot be had.
 APT_GET = """#!/bin/sh
@@ -39,6 +40,9 @@ def test_the_package_runs_has_updates_and_asks_for_nothing_after_glibc_2_34(case
     subprocess.run(command, check=True, env={"LD_BIND_NOW": "1"})
     assert len(read_rows(tmp_path / "out")) == 40
     assert os.access(root / "bin" / "millrace-slurm", os.X_OK)
+    assert not (root / "journal").exists()
+    links = [(page.name, target) for page in root.rglob("*.md") for target, _ in links_in(page)]
+    assert len(links) > 100 and [link for link in links if not link[1].exists()] == []
 
 
 def test_packaging_fails_on_a_symbol_of_a_later_glibc(tmp_path):
