@@ -38,7 +38,8 @@ void Line::join(Mesh& mesh, Index epoch, Rank peer, const Address& address) {
 
 void Line::leave() {
   mesh_ = nullptr;
-  wanted_ = flowing_ = false;
+  pulse(false);
+  wanted_ = flowing_ = hears_pulses_ = false;
   if (std::exchange(failed_, false)) hang_up();
   const std::lock_guard lock(mutex_);
   held_.clear();
@@ -144,7 +145,9 @@ void Line::on_message(Tag tag, Message message) {
   if (tag == kEpoch && message.size() == sizeof epoch_) {
     std::memcpy(&peers_epoch_.emplace(), message.bytes().data(), sizeof epoch_);
     flow_if_agreed();
-  } else if (tag != kKeepAlive && flowing_) {
+  } else if (tag == kKeepAlive) {
+    if (flowing_ && message.size() == 1) hears_pulses_ = message.bytes()[0] != 0;
+  } else if (flowing_) {
     mesh_->deliver(peer_, tag, std::move(message));
   }
 }
@@ -162,6 +165,21 @@ void Line::fail(const std::string& why, std::optional<Rank> suspect, bool by_dam
   }
   hang_up();
   if (!is_calling_) call_later(why);
+}
+
+// A pulse is a keep-alive of one byte, which says whether more will follow. It may wait behind a
+// large message, so any bytes count as one.
+Index Line::pulse(bool is_watcher) {
+  if (!flowing_) return missed_pulses_ = 0;
+  if (std::exchange(sends_pulses_, is_watcher) || is_watcher) {
+    Message message = pool_->allocate(1);
+    message.bytes()[0] = is_watcher ? 1 : 0;
+    channel_->send(kKeepAlive, std::move(message));
+  }
+  if (!hears_pulses_) return missed_pulses_ = 0;
+  const Index bytes = channel_->progress().bytes_received;
+  const bool is_missed = std::exchange(bytes_at_last_pulse_, bytes) == bytes;
+  return missed_pulses_ = is_missed ? missed_pulses_ + 1 : 0;
 }
 
 void Line::tick() {

@@ -35,6 +35,10 @@ class Line final : public std::enable_shared_from_this<Line>, private Channel::O
   // Takes the other end's call, unless its own is the one to keep.
   void answer(Socket socket, const Agreement& agreed);
   void tick();
+  // Sends a pulse if the peer `is_watcher`, or says that they have ended. Returns how many the peer
+  // has missed in a row, of any that it sends this way.
+  Index pulse(bool is_watcher);
+  bool is_flowing() const { return flowing_; }
   bool is_in_use() const { return mesh_ != nullptr || open_; }
 
  private:
@@ -73,6 +77,10 @@ class Line final : public std::enable_shared_from_this<Line>, private Channel::O
   Index silent_ticks_ = 0;
   Index idle_ticks_ = 0;
   Index outdated_ticks_ = 0;  // for which the connection has rested on a dropped key
+  bool sends_pulses_ = false;
+  bool hears_pulses_ = false;
+  Index missed_pulses_ = 0;
+  Index bytes_at_last_pulse_ = 0;
 
   std::shared_ptr<Channel> channel_;  // fixed while `flowing_`
   std::atomic<bool> flowing_{false};

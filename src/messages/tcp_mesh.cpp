@@ -12,6 +12,7 @@ namespace {
 constexpr Index kTicksPerTrim = 20;
 // A connection with under this fraction of the heaviest one's bytes shows latency, not speed.
 constexpr Index kLightestCounted = 16;
+constexpr Index kPulsesPerReport = 4;
 
 // A seat, as a call names it.
 using SeatId = std::pair<Rank, Index>;
@@ -35,6 +36,7 @@ class PeerLinks::Exchange {
         times_(times),
         switchboard_(std::move(key)),
         ticker_(*switchboard_.context()),
+        pulser_(*switchboard_.context()),
         passage_(*switchboard_.context()) {
     require_cipher();
     run([&] {
@@ -53,6 +55,7 @@ class PeerLinks::Exchange {
     switchboard_.stop([this] {
       stopped_ = true;
       ticker_.cancel();
+      pulser_.cancel();
       std::error_code ignored;
       passage_.close(ignored);
       for (auto& [key, line] : lines_) line->close();
@@ -67,8 +70,9 @@ class PeerLinks::Exchange {
   void join(Mesh& mesh, Index epoch, const std::map<Rank, Seat>& peers) {
     leave(present_);
     present_ = &mesh;
-    epoch_ = epoch;
     run([&] {
+      epoch_ = epoch;
+      quiet_.clear();
       for (const auto& [peer, seat] : peers)
         if (peer != rank()) seat_peer(peer, seat);
     });
@@ -90,6 +94,13 @@ class PeerLinks::Exchange {
   void dismiss(Rank peer) {
     run([&] {
       for (const Lane lane : {Lane::bulk, Lane::express}) joined_.at({peer, lane})->leave();
+    });
+  }
+
+  void watch_pulses(OnQuiet on_change) {
+    run([&] {
+      on_quiet_ = std::move(on_change);
+      pulse();
     });
   }
 
@@ -176,18 +187,46 @@ class PeerLinks::Exchange {
     ticker_.async_wait([this](const std::error_code&) { tick(); });
   }
 
+  // The next rank that it talks to, so that of any machines which vanish together, one nearly
+  // always has its watcher elsewhere.
+  Line* line_to_watcher() const {
+    Line* first = nullptr;
+    for (const auto& [key, line] : joined_) {
+      if (!line->is_flowing()) continue;
+      if (key.first > rank()) return line.get();
+      if (first == nullptr) first = line.get();
+    }
+    return first;
+  }
+
+  void pulse() {
+    if (stopped_) return;
+    const Line* const watcher = line_to_watcher();
+    std::map<Rank, double> quiet;
+    for (const auto& [key, line] : joined_)
+      if (const Index missed = line->pulse(line.get() == watcher); missed >= times_.quiet_pulses)
+        quiet[key.first] =
+            static_cast<double>(missed - missed % kPulsesPerReport) * times_.pulse.count();
+    if (std::exchange(quiet_, quiet) != quiet) on_quiet_(epoch_, quiet);
+    expire_after(pulser_, times_.pulse);
+    pulser_.async_wait([this](const std::error_code&) { pulse(); });
+  }
+
   Index job_;
   SeatId own_;
   MeshTimes times_;
   std::shared_ptr<MessagePool> pool_ = std::make_shared<MessagePool>();
   Switchboard switchboard_;
   asio::steady_timer ticker_;
+  asio::steady_timer pulser_;
   asio::posix::stream_descriptor passage_;
   std::map<std::pair<SeatId, Lane>, std::shared_ptr<Line>> lines_;
   Mesh* present_ = nullptr;
   Index epoch_ = 0;
   Lines joined_;
   Index ticks_ = 0;
+  OnQuiet on_quiet_;
+  std::map<Rank, double> quiet_;  // as it was last told
   bool stopped_ = false;
 };
 
@@ -289,6 +328,8 @@ void PeerLinks::reseat(Rank peer, const Seat& seat) { exchange_->reseat(peer, se
 bool PeerLinks::is_called_by(const Seat& seat) const { return exchange_->is_called_by(seat); }
 
 void PeerLinks::dismiss(Rank peer) { exchange_->dismiss(peer); }
+
+void PeerLinks::watch_pulses(OnQuiet on_change) { exchange_->watch_pulses(std::move(on_change)); }
 
 std::map<Rank, Seat> seats_of(const std::map<Rank, Address>& peers, bool are_sole) {
   std::map<Rank, Seat> seats;

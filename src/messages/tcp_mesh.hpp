@@ -17,6 +17,9 @@ struct MeshTimes {
   Index keep_alive_ticks = 3;      // an idle connection then carries an empty message
   Index silence_ticks = 18;        // a peer that sends nothing for this long is lost
   Index first_contact_ticks = 40;  // longer, since a peer's process may start late
+  // Each process also sends pulses to one peer, which can thus tell when it stopped.
+  Seconds pulse{0.125};
+  Index quiet_pulses = 20;  // missed in a row, before that peer says so
 
   // The more ranks call each other at once, the longer the last of them takes to get through.
   static MeshTimes for_ranks(Index ranks) {
@@ -55,6 +58,12 @@ class PeerLinks {
   bool is_called_by(const Seat& seat) const;
   // The mesh has no more use for `peer`, whose end will not break it.
   void dismiss(Rank peer);
+
+  // Starts the pulses. `on_change` gets the present mesh's epoch, and the seconds for which each
+  // quiet peer has been so. It runs on the links' own thread, a few times a second at most. The
+  // mesh goes on meanwhile.
+  using OnQuiet = std::function<void(Index epoch, const std::map<Rank, double>& seconds)>;
+  void watch_pulses(OnQuiet on_change);
 
   class Exchange;
 

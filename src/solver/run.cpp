@@ -143,7 +143,9 @@ Run::Signal Run::choose_signal() {
   if (directive.save_and_stop) return Signal::stop;
   if (is_takeover_due(directive)) return Signal::takeover;
   if (is_on_trial()) return Signal::none;
-  return schedule_->take_request(directive, monotonic_seconds()) ? Signal::save : Signal::none;
+  const bool is_due = schedule_->take_request(directive, monotonic_seconds());
+  status().timed_save = schedule_->timing();
+  return is_due ? Signal::save : Signal::none;
 }
 
 void Run::report_progress() {
@@ -216,7 +218,7 @@ void Run::begin(double launched_at) {
     });
   observers_.begin(simulation_.flow());
   start_stepping();
-  make_schedule(assignment.shown > first_step_ || assignment.gap);
+  make_schedule(monotonic_seconds());
 }
 
 void Run::succeed(PeerLinks& links) {
@@ -241,8 +243,7 @@ void Run::succeed(PeerLinks& links) {
   passed_time_ = with_rounding(simulation_.flow().time);
   observers_.begin(simulation_.flow());
   start_stepping();
-  make_schedule(false);
-  schedule_->count_from(paused_at_ - note.unsaved);
+  make_schedule(paused_at_ - note.unsaved);
   if (note.save) save(*note.save);
 }
 
@@ -301,9 +302,8 @@ void Run::start_stepping() {
   worker_.send();
 }
 
-void Run::make_schedule(bool rolled_back) {
-  schedule_.emplace(settings_.checkpoint, simulation_.flow().u.box().size(), rolled_back,
-                    monotonic_seconds());
+void Run::make_schedule(double counted_from) {
+  schedule_.emplace(settings_.checkpoint.every_seconds, counted_from, monotonic_seconds());
 }
 
 void Run::read_beginning(const Manifest& manifest, const std::function<void(ArraySource&)>& use) {
@@ -395,7 +395,6 @@ void Run::save(SaveNotice notice) {
   const FieldInfo field{settings_.grid, flow.step, flow.time, settings_.flow.frame_velocity,
                         settings_.flow.expected_bulk_velocity};
   notice.step = flow.step;
-  notice.timings = schedule_->timings();
   notice.header = {field,
                    {{"simulation", state.scalars},
                     {"observers", observed.scalars},

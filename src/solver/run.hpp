@@ -41,7 +41,7 @@ class Run {
 
   void read_beginning(const Manifest& manifest, const std::function<void(ArraySource&)>& use);
   void start_stepping();
-  void make_schedule(bool rolled_back);
+  void make_schedule(double counted_from);
 
   bool has_converged() const;
   bool at_end() const;

@@ -1,8 +1,8 @@
-// When to ask for a save by the clock. Rank 0 keeps it. It does no I/O, and is told the time.
+// When a save by the clock is due, and what each save took. Rank 0 keeps it. It does no I/O, and is
+// told the time.
 #pragma once
 
 #include <optional>
-#include <vector>
 
 #include "cluster/protocol/attempt.hpp"
 
@@ -10,9 +10,9 @@ namespace millrace::inline solver {
 
 class SaveSchedule {
  public:
-  // `points` is the size of a rank's block, from which the first save's cost is guessed. After a
-  // rollback the first comes early, so that a job advances even while machines keep failing.
-  SaveSchedule(const CheckpointSettings& settings, Index points, bool rolled_back, double now);
+  // Without `every_seconds`, it follows the leader's interval. It counts from `began`.
+  SaveSchedule(std::optional<double> every_seconds, double began, double now)
+      : every_seconds_(every_seconds), began_(began), quiet_since_(now) {}
 
   // Call it before each step. True once for each save that falls due, and never while an earlier
   // save is unsettled.
@@ -25,27 +25,17 @@ class SaveSchedule {
 
   // When the latest save began, or else stepping. A successor goes on from its predecessor's.
   double began() const { return began_; }
-  void count_from(double began) { began_ = began; }
-
-  // Of the last few saves. The leader passes them on to the job's next attempt.
-  const std::vector<SaveTiming>& timings() const { return timings_; }
-
-  // Nothing if saves go by steps alone.
-  std::optional<double> interval(const Directive& directive) const;
+  // Of the latest save that has committed, and had steps before it to compare with.
+  const std::optional<SaveTiming>& timing() const { return timing_; }
 
  private:
-  double cost() const;
-
-  CheckpointSettings settings_;
-  double guessed_interval_;
-  double first_interval_;
-  double began_;                   // the latest save, or else stepping
+  std::optional<double> every_seconds_;
+  double began_;
   std::optional<Step> unsettled_;  // the latest save, until it is seen to be settled
   double quiet_since_;
   Index steps_ = 0;        // since the latest save began or settled
   double quiet_step_ = 0;  // the mean before that save
-  std::vector<SaveTiming> timings_;
-  bool has_timed_a_save_ = false;  // of this attempt
+  std::optional<SaveTiming> timing_;
   bool requested_ = false;
 };
 

@@ -55,6 +55,9 @@ void run_solver(Descriptor worker_socket, Descriptor port) {
   // Made before anything slow, so that peers can tell a long restore from a loss.
   PeerLinks links(first.id.job, {launch->mesh, first.rank}, launch->key,
                   MeshTimes::for_ranks(first.layout.ranks()), std::move(port));
+  links.watch_pulses([&worker](Index epoch, const QuietPeers& peers) {
+    worker.tell_quiet_peers(Attempt(epoch), peers);
+  });
   for (; launch; launch = worker.await_launch()) {
     RankPart part(*launch, links, worker);
     play_and_report(part, launch->assignment.rank, worker, pages);

@@ -81,6 +81,10 @@ void WorkerLine::send() {
   pending_.notice.reset();
 }
 
+void WorkerLine::tell_quiet_peers(Attempt attempt, const QuietPeers& peers) {
+  link_->send(encode(SolverUpdate{.attempt = attempt, .quiet_peers = peers}));
+}
+
 void WorkerLine::await_end() {
   std::unique_lock lock(mutex_);
   changed_.wait(lock, ended(), [] { return false; });

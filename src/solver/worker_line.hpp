@@ -32,6 +32,9 @@ class WorkerLine {
   bool due() const;
   void send();  // throws WrongBits, once, if a row has changed
 
+  // For any thread.
+  void tell_quiet_peers(Attempt attempt, const QuietPeers& peers);
+
   std::stop_token ended() const { return ended_.get_token(); }
   void await_end();
 

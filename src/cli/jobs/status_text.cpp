@@ -59,6 +59,14 @@ std::string kept_text(const Json& kept) {
 
 std::string share_text(double share) { return fmt::format("{:.2f}%", 100 * share); }
 
+std::string last_hour_text(const Json& hour) {
+  const auto percent = [&](const char* part) { return 100 * hour.at(part).get<double>(); };
+  return fmt::format(
+      "{:.0f}% computing, {:.1f}% saves, {:.0f}% losses and {:.0f}% waiting, over {}",
+      percent("computing"), percent("saves"), percent("losses"), percent("waiting"),
+      member(hour, "seconds", duration_text));
+}
+
 void add_statistics(const Json& statistics, TextTable& table) {
   table.push_back({"statistics", member(statistics, "verdict")});
   if (statistics.value("samples", 0) == 0) return;
@@ -149,6 +157,8 @@ TextTable status_table(const Json& status) {
   if (status.at("spare_workers") > 0) table.push_back({"spares", member(status, "spare_workers")});
   if (const Json breakdown = status.value("step_breakdown", Json()); breakdown.is_object())
     table.push_back({"its pace", member(breakdown, "verdict")});
+  if (const Json hour = status.value("last_hour", Json()); hour.is_object())
+    table.push_back({"last hour", last_hour_text(hour)});
   for (const Json& straggler : status.at("stragglers"))
     table.push_back({"slow machine", straggler_text(straggler)});
   if (const auto more =

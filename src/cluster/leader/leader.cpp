@@ -12,6 +12,8 @@
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/dispatch/dispatcher.hpp"
 #include "cluster/leader/jobs/announcements.hpp"
+#include "cluster/leader/jobs/save_interval.hpp"
+#include "cluster/leader/jobs/timekeeping.hpp"
 #include "cluster/leader/kept/copying.hpp"
 #include "cluster/leader/kept/errands.hpp"
 #include "cluster/leader/machines/breakdown.hpp"
@@ -30,6 +32,7 @@
 #include "cluster/leader/requests/views.hpp"
 #include "cluster/leader/requests/worker_views.hpp"
 #include "cluster/leader/runs/failures.hpp"
+#include "cluster/leader/runs/quiet_members.hpp"
 #include "cluster/leader/runs/rows.hpp"
 #include "cluster/leader/runs/saves.hpp"
 #include "cluster/leader/runs/takeover.hpp"
@@ -62,6 +65,7 @@ void take_report(Cluster& cluster, const Worker& worker, const AttemptReport& re
   if (report.rank == Rank(0) && report.status.seconds_per_step > 0)
     job->seconds_per_step = report.status.seconds_per_step;
   if (report.rank == Rank(0)) charge_up_to(cluster, *job, report.seconds);
+  take_quiet_peers(*job, report);
   // No row or shard that comes with an alarm is trusted.
   if (report.status.alarm) return take_status(cluster, *job, report.rank, report.status);
   if (report.rank == Rank(0)) take_rows(cluster, *job, report.rows);
@@ -124,6 +128,7 @@ struct Leader::State {
   double called_at = 0;
   double charged_at = 0;
   double round_at = 0;
+  double counted_at = 0;
   double survey_at = 0;
   double storage_at = 0;
   double schedule_at = 0;
@@ -164,8 +169,11 @@ struct Leader::State {
   // What need not happen at every tick.
   void run_round() {
     round_at = cluster.now + kRoundSeconds;
+    const double seconds = cluster.now - std::exchange(counted_at, cluster.now);
     cluster.reschedule = true;
     for (auto& [id, job] : cluster.jobs) {
+      count_time(job, seconds);
+      if (job.run) choose_pace_of_saves(cluster, job);
       if (job.run) measure_speeds(cluster, job);
       if (job.run) tell_pause(cluster, job);
     }

@@ -82,6 +82,7 @@ struct Rehearsal {
 struct SaveTiming {
   double to_commit = 0;  // from the save's start
   double lost = 0;       // of that time, what its steps would not have taken anyway
+  Step step;
   bool operator==(const SaveTiming&) const = default;
 };
 MILLRACE_HAS_JSON(SaveTiming);
@@ -93,9 +94,9 @@ struct Directive {
   Step abandoned;  // the latest save of this attempt that will never commit
   bool save_and_stop = false;
   std::optional<Takeover> takeover;
-  bool is_over = false;  // the worker's own word, which every rank acts on
-  std::optional<double> seconds_between_failures;  // that the job can expect
-  std::vector<SaveTiming> save_timings;  // as of the latest committed save with this layout
+  bool is_over = false;                 // the worker's own word, which every rank acts on
+  std::optional<double> save_interval;  // in seconds, unless the case sets the schedule
+  bool hurries_saves = false;           // every worker sends their fragments at full speed
 };
 
 // A shard that the solver has written.
@@ -123,8 +124,6 @@ struct SaveNotice {
     for (const Range& run : ranks_without_records) ranks -= run.size();
     return records ? ranks : 0;
   }
-
-  std::vector<SaveTiming> timings;  // of the last few saves before this one
 
   // If it cannot commit, the attempt must end; any other save can be abandoned for a later one.
   bool required() const { return snapshot || last || records.has_value(); }
@@ -190,8 +189,12 @@ struct SolverStatus {
   bool awaits_save = false;  // it can take no step until any save in flight has committed
   std::string save_error;    // why it could not write its latest shard
   Step save_error_step;
-  std::vector<Damage> damage;  // met while restoring
+  std::vector<Damage> damage;            // met while restoring
+  std::optional<SaveTiming> timed_save;  // the latest; rank 0 only
 };
+
+// The peers whose pulses a rank has missed for a few seconds, and for how many.
+using QuietPeers = std::map<Rank, double>;
 
 // From a solver to its worker: a few times a second, and at once when there is news.
 struct SolverUpdate {
@@ -200,6 +203,8 @@ struct SolverUpdate {
   std::vector<WrittenShard> shards;
   std::optional<SaveNotice> notice;  // rank 0 only
   Attempt attempt;
+  // Sent while the solver waits, and by itself: all the above but `attempt` then says nothing.
+  std::optional<QuietPeers> quiet_peers;
 };
 
 // A worker runs `millrace solver` with its end of a socket pair as descriptor 3, and a passage from

@@ -57,6 +57,7 @@ struct AttemptReport {
   std::vector<SaveNotice> notices;
   std::vector<ProtectResult> shards;
   Index joined = 0;  // as in its Assignment
+  QuietPeers quiet_peers;
 };
 
 struct Repair {
@@ -121,6 +122,7 @@ struct Errands {
   Receipts receipts;         // for those of the dead that were archived
   std::vector<Listing> leftovers;  // copies to delete, and to report as losses
   Index floor_bytes = 0;           // that the next saves of running jobs will put on its disk
+  std::optional<ProtectTask> fetch_ahead;  // a shard from which it may soon have to begin
 };
 
 // As a worker derives them, when a heartbeat is answered and when they change. It ignores an era,

@@ -112,7 +112,8 @@ Foreground AttemptRun::foreground() const {
   const bool is_idle = monotonic_seconds() - heard_at_ > kIdleAfterSteps * step + kIdleAfterSeconds;
   const bool is_stepping = status_.phase == SolverPhase::stepping && !status_.awaits_save &&
                            !directive_.save_and_stop && !is_idle;
-  return {.step_seconds = is_stepping ? step : 0,
+  const bool hurries = directive_.hurries_saves && !shards_.empty();
+  return {.step_seconds = is_stepping && !hurries ? step : 0,
           .is_moving_state = status_.phase == SolverPhase::starting || directive_.save_and_stop ||
                              !shards_.empty(),
           .stretch = brake_.stretch()};
@@ -133,7 +134,8 @@ AttemptReport AttemptRun::report() const {
                        .seconds = monotonic_seconds() - started_at_,
                        .status = status_,
                        .notices = notices_,
-                       .joined = joined_};
+                       .joined = joined_,
+                       .quiet_peers = quiet_peers_};
   const Index rows = rows_for_a_heartbeat(rows_);
   report.rows.assign(rows_.begin(), rows_.begin() + rows);
   // News of a blow-up must not overtake the rows that lead up to it.
@@ -151,6 +153,11 @@ void AttemptRun::on_update(const SolverUpdate& update) {
     return;
   }
   unanswered_.reset();
+  if (update.quiet_peers) {
+    quiet_peers_ = *update.quiet_peers;
+    parts_.has_news = true;
+    return;
+  }
   const SolverStatus& next = update.status;
   if (next.phase != status_.phase || next.is_ready != status_.is_ready ||
       next.takeover != status_.takeover || next.save_error_step != status_.save_error_step ||
@@ -184,7 +191,8 @@ void AttemptRun::time_steps(const SolverUpdate& update) {
   const double seconds =
       (heard_at_ - std::exchange(stepped_at_, heard_at_)) / static_cast<double>(steps);
   for (auto& [dataset, shard] : shards_) shard.longest_step = std::max(shard.longest_step, seconds);
-  if (status_.phase == SolverPhase::stepping) brake_.on_steps(seconds, !shards_.empty());
+  if (status_.phase == SolverPhase::stepping && !directive_.hurries_saves)
+    brake_.on_steps(seconds, !shards_.empty());
 }
 
 void AttemptRun::protect(const DatasetId& dataset, Shard& shard) {

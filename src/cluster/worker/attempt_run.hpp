@@ -76,6 +76,7 @@ class AttemptRun {
   Placement placement_;
   Directory directory_;
   SolverStatus status_;
+  QuietPeers quiet_peers_;
   double heard_at_ = 0;    // from the solver
   double stepped_at_ = 0;  // when it last told of a new step
   std::deque<Row> rows_;

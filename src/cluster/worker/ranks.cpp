@@ -22,6 +22,7 @@ void Ranks::obey(const Orders& orders) {
   start_missing(orders.duties);
   for (const Duty& duty : orders.duties)
     if (AttemptRun* const run = run_for(duty)) run->obey(duty);
+  if (orders.fetch_ahead && runs_.empty()) fetch_ahead_.start(*orders.fetch_ahead);
   if (orders.keeps_solver) return;
   const std::optional<Rehearsal>& wanted = orders.rehearsal;
   std::erase_if(ready_, [&](const auto& solver) {
@@ -69,6 +70,7 @@ void Ranks::start_missing(const std::vector<Duty>& duties) {
     if (!duty.assignment || run_for(duty) != nullptr) continue;
     auto& [launch, solver] = starts.emplace_back(launch_, nullptr);
     launch.assignment = *duty.assignment;
+    fetch_ahead_.offer_to(launch.assignment);
     const auto found = std::ranges::find_if(
         ready_, [&](const auto& ready) { return ready->suits(*duty.assignment); });
     if (found == ready_.end() || duty.assignment->needs_new_solver) continue;

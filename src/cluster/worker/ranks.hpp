@@ -4,6 +4,7 @@
 #include <list>
 
 #include "cluster/worker/attempt_run.hpp"
+#include "cluster/worker/fetch_ahead.hpp"
 
 namespace millrace::inline worker {
 
@@ -11,7 +12,7 @@ class Ranks {
  public:
   // `launch` has all that is the same for every rank.
   Ranks(SolverLaunch launch, const WorkerParts& parts)
-      : launch_(std::move(launch)), parts_(parts) {}
+      : launch_(std::move(launch)), parts_(parts), fetch_ahead_(parts) {}
 
   // Ends, starts and directs them, each by itself, so that they are as the orders say.
   void obey(const Orders& orders);
@@ -30,6 +31,7 @@ class Ranks {
 
   SolverLaunch launch_;
   WorkerParts parts_;
+  FetchAhead fetch_ahead_;
   std::list<AttemptRun> runs_;
   std::vector<std::unique_ptr<SolverChild>> ready_;  // parked, or rehearsed
 };

@@ -33,6 +33,7 @@ struct Team {
   double owed_seconds = 0;
   double blocked_seconds = 0;
   Step last_save;
+  double saved_at = 0;  // when that began, or else the attempt
   bool done = false;
   std::vector<struct Solver*> successors;
   Index takeovers = 0;
@@ -124,6 +125,7 @@ struct Machine {
   bool measures_speed = false;
   bool keeps_solver = false;
   bool rehearses = false;
+  std::optional<ProtectTask> fetch_ahead;
 };
 
 class Machines {
@@ -134,6 +136,8 @@ class Machines {
   double seconds_per_cell = 0.25 / 4096;
   double handover_seconds = 1;
   Index handovers = 0;
+  // If set, saves follow the leader's interval, and each stops the steps for this long.
+  std::optional<double> routine_save_seconds;
   std::optional<Step> blow_up_at;
   std::optional<Step> solvers_blow_up_at;  // and say so, instead of giving a row that is not finite
   std::function<std::optional<Alarm>(Step)> flows_alarm;  // which any machine would raise
@@ -179,6 +183,7 @@ class Machines {
   bool waits_for_silence(Solver& solver, const DatasetId& id) const;
   bool is_ready(Team& team, double seconds);
   void step(Team& team);
+  bool is_routine_save_due(Team& team) const;
   bool stops_for_wrong_numbers(Team& team, Row& row);
   bool has_converged(const Team& team) const;
   bool is_at_end(const Team& team) const;

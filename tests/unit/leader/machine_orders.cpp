@@ -32,7 +32,7 @@ void Machines::launch(Machine& machine, const Duty& duty) {
   if (!team) {
     const auto ranks = static_cast<std::size_t>(assignment.layout.ranks());
     team = std::make_shared<Team>(Team{std::vector<Solver*>(ranks), std::vector<bool>(ranks),
-                                       assignment, layout, field, 0, 0, field.step});
+                                       assignment, layout, field, 0, 0, field.step, now_});
   }
   require(team->layout == layout && team->field.bits == field.bits &&
               team->assignment->gap == assignment.gap &&
@@ -129,6 +129,7 @@ void Machines::obey(Machine& machine, const Orders& orders) {
   machine.is_released = orders.is_released;
   machine.hurries = orders.hurries;
   machine.keeps_solver = orders.keeps_solver;
+  machine.fetch_ahead = orders.fetch_ahead;
   machine.rehearses = orders.rehearsal.has_value();
   for (const Duty& duty : orders.duties) {
     const auto serves = [&](const Solver& solver) { return solver.serves(duty); };

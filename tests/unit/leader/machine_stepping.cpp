@@ -8,6 +8,19 @@ namespace millrace::model {
 namespace {
 
 constexpr double kMeshTimeoutSeconds = 9;
+constexpr double kQuietSeconds = 2.5;
+
+// Only the next rank has a rank's pulses.
+void tell_of_quiet_peer(const Team& team, std::optional<Rank> silent) {
+  for (Index rank = 0; Solver* const solver : team.ranks) {
+    QuietPeers quiet;
+    if (silent == Rank(wrap(rank++ - 1, std::ssize(team.ranks))) && team.ranks[silent->value] &&
+        team.blocked_seconds >= kQuietSeconds)
+      quiet[*silent] = std::floor(2 * team.blocked_seconds) / 2;
+    if (solver != nullptr && std::exchange(solver->report.quiet_peers, quiet) != quiet)
+      solver->machine->has_news = true;
+  }
+}
 
 bool is_snapshot(const Assignment& assignment, Step step) {
   return std::ranges::any_of(assignment.settings.output.snapshot_times,
@@ -83,6 +96,7 @@ bool Machines::is_ready(Team& team, double seconds) {
     if (phase > SolverPhase::done || solver->unwritten) ready = false;
   }
   team.blocked_seconds = silent ? team.blocked_seconds + seconds : 0;
+  tell_of_quiet_peer(team, silent);
   if (!closed && team.blocked_seconds < kMeshTimeoutSeconds) return ready && !silent;
 
   const Rank lost = closed ? *closed : *silent;
@@ -117,6 +131,7 @@ bool Machines::is_at_end(const Team& team) const {
 void Machines::save(Team& team, bool last) {
   const Assignment& assignment = *team.assignment;
   const Step step = team.field.step, after = std::exchange(team.last_save, step);
+  team.saved_at = now_;
   const ByteView field = bytes_of(std::span(&team.field, 1));
   SaveNotice notice{.step = step, .last = last, .finished = is_at_end(team)};
   notice.converged = has_converged(team);
@@ -175,6 +190,18 @@ bool Machines::stops_for_wrong_numbers(Team& team, Row& row) {
          raise(*team.ranks[0], *alarm);
 }
 
+bool Machines::is_routine_save_due(Team& team) const {
+  Solver& first = *team.ranks[0];
+  const std::optional<double>& interval = first.duty.directive.save_interval;
+  if (!routine_save_seconds || !interval || !first.report.notices.empty() ||
+      now_ - team.saved_at < *interval)
+    return false;
+  team.owed_seconds -= *routine_save_seconds;
+  first.report.status.timed_save = {first.machine->protect_seconds, *routine_save_seconds,
+                                    team.field.step};
+  return true;
+}
+
 void Machines::step(Team& team) {
   const Assignment& assignment = *team.assignment;
   Solver& first = *team.ranks[0];
@@ -194,7 +221,8 @@ void Machines::step(Team& team) {
   if (!required && takeover && takeover->number > team.takeovers && first.report.notices.empty())
     begin_handover(team, *takeover);
   if (!team.handover &&
-      (required || (row.step.value % every == 0 && first.report.notices.size() < 2)))
+      (required || (row.step.value % every == 0 && first.report.notices.size() < 2) ||
+       is_routine_save_due(team)))
     save(team, last);
   team.done = last;
   for (Solver* const solver : team.ranks) {

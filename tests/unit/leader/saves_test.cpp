@@ -7,21 +7,6 @@ namespace {
 
 using testing::HasSubstr;
 
-TEST(Saves, JobsLearnHowOftenMachinesFailAndANewLeaderRemembers) {
-  Running run(1);
-  const auto expected = [&] {
-    run.world.run_for(20);
-    return run.rank(0).solvers.front().duty.directive.seconds_between_failures.value();
-  };
-  const double calm = expected();
-  EXPECT_GT(calm, 30 * 24 * 3600);
-  run.world.crash(run.rank(1));
-  const double wary = expected();
-  EXPECT_LT(wary, calm / 10);
-  run.world.replace_leader(1);
-  EXPECT_NEAR(expected(), wary, 0.01 * wary);
-}
-
 TEST(Saves, HundredsOfSmallOnesAreRebuiltInSeconds) {
   World world(6, 1);
   Case settings = small_case(1, 800, 4);

@@ -282,6 +282,33 @@ TEST(TcpMesh, APeerThatNeverStartsOrFallsSilentIsTheSuspect) {
   EXPECT_THAT(broken.what(), testing::HasSubstr("heard nothing"));
 }
 
+TEST(TcpMesh, APeerWhosePulsesStopIsToldOfUntilItIsHeardAgainAndTheMeshGoesOn) {
+  const Ports ports(2);
+  std::atomic<double> quiet_for = 0;
+  PeerLinks watching = ports.links(0, {.pulse = Seconds(0.01)});
+  watching.watch_pulses([&](Index /*epoch*/, const std::map<Rank, double>& seconds) {
+    quiet_for = seconds.contains(Rank(1)) ? seconds.at(Rank(1)) : 0;
+  });
+  // Between its pulses, it is as good as frozen.
+  PeerLinks halting = ports.links(1, {.tick = Seconds(1000), .pulse = Seconds(1)});
+  halting.watch_pulses([](Index /*epoch*/, const std::map<Rank, double>& /*seconds*/) {});
+  const auto own = watching.join(1, ports.seats()), peer = halting.join(1, ports.seats());
+  const Tag tag = own->new_tag();
+  const auto talk = [&] {
+    peer->send(Rank(0), tag, {});
+    own->receive(Rank(1), tag);
+  };
+  talk();
+  for (const bool is_quiet : {true, false}) {
+    const double deadline = monotonic_seconds() + 60;
+    while ((quiet_for >= 0.2) != is_quiet) {
+      ASSERT_LT(monotonic_seconds(), deadline);
+      std::this_thread::sleep_for(Seconds(0.005));
+    }
+  }
+  EXPECT_NO_THROW(talk());
+}
+
 TEST(TcpMesh, AnOpenConnectionOutlastsItsKeyOnlyIfThePeerHasTheNewOne) {
   const Ports ports(2);
   const MeshTimes times{.tick = Seconds(0.02), .silence_ticks = 100, .first_contact_ticks = 3000};

@@ -234,87 +234,28 @@ TEST_F(Solver, TheOthersNameALostRank) {
   EXPECT_EQ(workers->statuses[0].suspect, Rank(1));
 }
 
-TEST(SaveSchedule, TheFirstSaveComesEarlyAfterARollback) {
-  EXPECT_FALSE(SaveSchedule({}, 25'000'000, false, 0).take_request({}, 10));
-  EXPECT_TRUE(SaveSchedule({}, 25'000'000, true, 0).take_request({}, 10));
+TEST(SaveSchedule, ItFollowsTheLeadersIntervalFromThePredecessorsLastSave) {
+  SaveSchedule schedule(std::nullopt, -12, 0);
+  EXPECT_FALSE(schedule.take_request({}, 1));
+  EXPECT_FALSE(schedule.take_request({.save_interval = 17}, 4));
+  EXPECT_TRUE(schedule.take_request({.save_interval = 17}, 5));
+  EXPECT_FALSE(schedule.take_request({.save_interval = 17}, 6));
+  EXPECT_TRUE(SaveSchedule(3, 0, 0).take_request({}, 3));
 }
 
-// The mean interval, where steps take a second and a save loses `cost` of its `to_commit` seconds.
-double default_interval(double cost, double to_commit, std::optional<double> between_failures,
-                        Index from_save = 1) {
-  constexpr Index kSaves = 50;
-  SaveSchedule schedule({}, 4'000'000, false, 0);
-  Directive directive{.seconds_between_failures = between_failures};
-  double now = 0, began = 0, first = 0;
-  for (Index saves = 0; saves < from_save + kSaves;) {
-    if (now >= began + to_commit) directive.saved = Step(saves);
-    const bool is_due = schedule.take_request(directive, now++);
-    if (!is_due) continue;
-    schedule.on_save(Step(++saves), began = now);
-    if (saves == from_save) first = now;
-    now += cost;
-  }
-  return (began - first) / kSaves;
-}
+TEST(SaveSchedule, ASavesCostIsWhatItsStepsWouldNotHaveTaken) {
+  SaveSchedule schedule(10, 0, 0);
+  for (Index second = 0; second < 10; ++second)
+    schedule.take_request({}, static_cast<double>(second));
+  schedule.on_save(Step(10), 10);
+  for (const double now : {11.0, 13.0, 15.0}) schedule.take_request({}, now);
+  EXPECT_FALSE(schedule.timing());
+  schedule.take_request({.saved = Step(10)}, 17);
+  EXPECT_EQ(schedule.timing(), (SaveTiming{7, 4, Step(10)}));
 
-TEST(SaveSchedule, SavesTakeUnderThreePercentWhereFailuresAreRare) {
-  for (const double cost : {0.01, 2.0, 40.0, 100.0})
-    for (const double to_commit : {cost, 10 * cost})
-      EXPECT_LT(cost / default_interval(cost, to_commit, 1e6), 0.03);
-}
-
-TEST(SaveSchedule, FrequentFailuresShortenTheIntervalThoughSavesThenCostMore) {
-  const double best = std::sqrt(2 * 23 * 432);
-  EXPECT_NEAR(default_interval(23, 23, 432), best, 0.05 * best);
-}
-
-TEST(SaveSchedule, ANewAttemptGoesOnFromTheTimingsOfTheLast) {
-  const auto interval_after_one_save = [](const Directive& directive) {
-    SaveSchedule schedule({}, 4096, true, 0);
-    EXPECT_TRUE(schedule.take_request(directive, 10));
-    schedule.on_save(Step(1), 10);
-    schedule.take_request({.saved = Step(1)}, 13);
-    return schedule.interval(directive).value();
-  };
-  EXPECT_EQ(interval_after_one_save({}), 20);
-  EXPECT_NEAR(interval_after_one_save({.save_timings = std::vector(8, SaveTiming{3, 3})}), 600, 1);
-}
-
-// The longest time from a commit to the next save of a small job, whose saves cost nothing. The
-// first `delayed` of them commit after `outage` seconds.
-double longest_gap_after(Index delayed, double outage, bool stops_steps) {
-  SaveSchedule schedule({}, 4096, false, 0);
-  Directive directive;
-  double longest = 0, due = 0;
-  for (double now = 0; directive.saved < Step(12);) {
-    const bool is_due = schedule.take_request(directive, now);
-    longest = std::max(longest, now - due);
-    now += 0.125;
-    if (!is_due) continue;
-    schedule.on_save(directive.saved + 1, now);
-    due = now + (directive.saved < Step(delayed) ? outage : 0);
-    if (stops_steps) now = due;
-    for (; now < due; now += 0.125) schedule.take_request(directive, now);
-    ++directive.saved;
-  }
-  return longest;
-}
-
-TEST(SaveSchedule, AnOutageIsNotTakenForTheCostOfASave) {
-  for (const double outage : {5.0, 20.0, 50.0, 3000.0})
-    for (const bool stops_steps : {false, true}) {
-      EXPECT_LE(longest_gap_after(1, outage, stops_steps), 20) << outage;
-      EXPECT_LE(longest_gap_after(2, outage, stops_steps), 40) << outage;
-    }
-}
-
-TEST(SaveSchedule, TheIntervalIsTheOneThatLosesLeast) {
-  for (const double between_failures : {4e3, 4e4}) {
-    const double best = std::sqrt(2 * 3 * between_failures);
-    EXPECT_NEAR(default_interval(3, 15, between_failures), best, 0.05 * best);
-  }
-  EXPECT_NEAR(default_interval(3, 12, std::nullopt, 4), 600, 10);
-  EXPECT_NEAR(default_interval(0.01, 0.01, 1e9), 10, 2);
+  schedule.on_save(Step(14), 18);
+  schedule.take_request({.saved = Step(10), .abandoned = Step(14)}, 90);
+  EXPECT_EQ(schedule.timing()->step, Step(10));
 }
 
 }  // namespace

@@ -142,6 +142,7 @@ class StandInWorkers {
   }
 
   void take(Index place, const SolverUpdate& update) {
+    if (update.quiet_peers) return;
     statuses[place] = update.status;
     // A new rank 0 may be heard before the old one's last rows.
     for (const Row& row : update.rows)

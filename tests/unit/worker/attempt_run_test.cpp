@@ -18,7 +18,7 @@ void play_solver(const SolverLaunch& launch, Link& worker) {
   const AttemptId& id = launch.assignment.id;
   if (id.job == "dies") std::raise(SIGKILL);
   SolverUpdate update{.status = {.phase = SolverPhase::stepping}, .attempt = id.attempt};
-  if (id.job == "steps") update.status.seconds_per_step = 100;
+  if (id.job == "steps" || id.job == "saves") update.status.seconds_per_step = 100;
   if (id.job == "awaits") {
     update.status.seconds_per_step = 100;
     update.status.awaits_save = true;
@@ -179,6 +179,18 @@ TEST_F(AttemptRunTest, ASaveIsNotPacedWhileTheJobWaitsForIt) {
   start("awaits");
   ASSERT_TRUE(await([&] { return report.status.phase == SolverPhase::stepping; }));
   EXPECT_EQ(run->foreground().step_seconds, 0);
+}
+
+TEST_F(AttemptRunTest, ASaveThatTheLeaderHurriesIsNotPacedButLaterRepairsAre) {
+  start("saves");
+  ASSERT_TRUE(await([&] { return !report.shards.empty(); }));
+  EXPECT_EQ(run->foreground().step_seconds, 100);
+  duty.directive.hurries_saves = true;
+  obey();
+  EXPECT_EQ(run->foreground().step_seconds, 0);
+  duty.directive.saved = Step(10);
+  obey();
+  EXPECT_EQ(run->foreground().step_seconds, 100);
 }
 
 TEST_F(AttemptRunTest, ARankThatComesAndGoesLeavesTheOtherSteppingAndItsSavesPaced) {

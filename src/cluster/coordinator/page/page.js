@@ -203,6 +203,8 @@ function showJob(job) {
     "A step takes": duration(job.seconds_per_step),
     "Last save": save ? `step ${count(save.step)} at ${date(save.date)}, ` +
                         `${size(save.bytes)} in ${duration(save.seconds)}` : job.ended === null ? "none yet" : "none",
+    "Last hour": job.last_hour && ["computing", "saves", "losses", "waiting"]
+      .map((part) => `${(100 * job.last_hour[part]).toFixed(1)}% ${part}`).join(", "),
     Protection: job.protection?.text,
     "Kept copy": job.kept && `step ${count(job.kept.step)}, ${duration(Math.max(job.kept.age_seconds, 1))} old, ` +
                              `in ${job.kept.place}`,

@@ -6,7 +6,7 @@
 #include "cluster/leader/data/leftovers.hpp"
 #include "cluster/leader/data/strays.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
-#include "cluster/leader/jobs/failure_rate.hpp"
+#include "cluster/leader/jobs/save_interval.hpp"
 #include "cluster/leader/machines/claims.hpp"
 #include "cluster/leader/machines/speeds.hpp"
 #include "cluster/leader/runs/saves.hpp"
@@ -62,6 +62,7 @@ Letter bare_letter(const Cluster& cluster, const Worker& worker) {
   errands.leftovers = leftovers_on(cluster, worker);
   errands.floor_bytes = worker.floor_bytes;
   errands.settled_losses = worker.settled_losses;
+  if (worker.fetches_until > cluster.now) errands.fetch_ahead = worker.fetch_ahead;
   return letter;
 }
 
@@ -69,16 +70,15 @@ Directive common_directive(const Job& job) {
   const JobRecord& record = *job.durable;
   return {.saved = record.progress.saved(),
           .abandoned = record.progress.abandoned,
-          .save_and_stop = is_due_to_stop(record)};
+          .save_and_stop = is_due_to_stop(record),
+          .hurries_saves = job.run && job.run->hurries_saves};
 }
 
 Directive first_ranks_directive(const Cluster& cluster, const Job& job) {
   const JobRecord& record = *job.durable;
   Directive directive = common_directive(job);
   directive.logged = computed(record, job.log.durable());
-  directive.save_timings = record.progress.save_timings;
-  directive.seconds_between_failures =
-      seconds_between_failures(cluster, record.attempt->machines());
+  directive.save_interval = save_interval(cluster, job);
   if (record.attempt->takeover && record.attempt->takeover->ordered)
     directive.takeover = takeover_of(*record.attempt);
   return directive;

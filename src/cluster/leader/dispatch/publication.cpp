@@ -146,6 +146,7 @@ bool Publication::refresh(Cluster& cluster, const Job& job) {
              directive.saved,
              directive.abandoned,
              directive.save_and_stop,
+             directive.hurries_saves,
              job.placement_changes};
   }
   const double gap = kRefreshGapSeconds * static_cast<double>(record.attempt->members.size());

@@ -37,6 +37,7 @@ class Publication {
     Step saved;
     Step abandoned;
     bool save_and_stop = false;
+    bool hurries_saves = false;
     Index placement_changes = 0;
     bool operator==(const Basis&) const = default;
   };

@@ -8,8 +8,9 @@
 #include "cluster/leader/data/floors.hpp"
 #include "cluster/leader/data/save_places.hpp"
 #include "cluster/leader/jobs/convictions.hpp"
-#include "cluster/leader/jobs/failure_rate.hpp"
 #include "cluster/leader/jobs/recipes.hpp"
+#include "cluster/leader/jobs/save_interval.hpp"
+#include "cluster/leader/jobs/timekeeping.hpp"
 #include "cluster/leader/machines/claims.hpp"
 #include "cluster/leader/machines/health.hpp"
 
@@ -48,6 +49,7 @@ void open_run(Cluster& cluster, Job& job) {
     run.members.push_back(&worker);
   }
   adopt_takeover(cluster, job);
+  choose_pace_of_saves(cluster, job);
   job.placements.clear();
   place_saves(cluster, job);
 }
@@ -93,6 +95,7 @@ void close_run(Cluster& cluster, Job& job, const std::string& cause) {
   if (job.run && job.run->seconds_measured > 0) cluster.touch(Singleton::roster);  // speeds
   if (job.run && job.run->first_row_at) job.last_row_at = job.run->last_row_at;
   job.unpaid_since.reset();
+  job.progress().last_hour = job.last_hour;
   job.run.reset();
   job.stopped_at = cluster.now;
   become(cluster, job, job.life().stopped());
@@ -197,6 +200,7 @@ void start_attempt(Cluster& cluster, Job& job, const Crew& crew, Debts debts) {
 }
 
 void adopt(Cluster& cluster, Job& job) {
+  job.last_hour = job.progress().last_hour;
   if (job.life().is_live()) {
     open_run(cluster, job);
     job.run->has_told_pause = true;
@@ -251,6 +255,7 @@ void end_attempt(Cluster& cluster, Job& job, const std::string& cause) {
 
 void fail_attempt(Cluster& cluster, Job& job, const std::string& cause) {
   count_failure(cluster, job);
+  count_standstill(cluster, job);
   ++job.setbacks;
   if (job.fruitless == 0) job.crashes = 0;
   job.move.reset();

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "cluster/leader/jobs/failure_rate.hpp"
+#include "cluster/leader/jobs/save_interval.hpp"
 
 namespace millrace::leader {
 namespace {

@@ -280,6 +280,7 @@ Json status_view(const Cluster& cluster, const Job& job, Detail detail) {
         attempt->shown_by->layout.upright ? Json(attempt->shown_by->arithmetic.build) : Json();
   add_machines(job, detail == Detail::brief ? kMostNamesInBrief : std::dynamic_extent, view);
   view["step_breakdown"] = breakdown_view(job);
+  view["last_hour"] = last_hour_view(job.last_hour);
   Json& snapshots = view["snapshots"] = Json::array();
   if (!lacks_parts(*job.durable->spec))
     for (const DatasetId& id : kept_datasets(cluster, job.id, DatasetKind::save))

@@ -11,6 +11,7 @@
 #include "cluster/leader/machines/strikes.hpp"
 #include "cluster/leader/runs/departures.hpp"
 #include "cluster/leader/runs/inquiry.hpp"
+#include "cluster/leader/runs/quiet_members.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -22,6 +23,7 @@ constexpr double kLastRowsSeconds = 5;
 constexpr double kDeafSeconds = kSearchSeconds + 5;
 constexpr Index kCrashesToFail = 8;
 constexpr double kUnreadableRetrySeconds = 30;
+constexpr const char* kLostLinks = "other workers lost their links to it";
 
 Worker& worker_at(Cluster& cluster, const Job& job, Rank rank) {
   return cluster.workers.at(job.members()[rank.value].name);
@@ -118,7 +120,7 @@ std::set<NodeName> blame_for_links(Cluster& cluster, Job& job) {
     }
     const Rank worst = heaviest(weights);
     Worker& worker = worker_at(cluster, job, worst);
-    blame(cluster, worker, "other workers lost their links to it");
+    blame(cluster, worker, kLostLinks);
     blamed.insert(worker.name());
     std::erase_if(edges, [&](auto edge) { return edge.first == worst || edge.second == worst; });
   }
@@ -138,12 +140,20 @@ std::optional<std::string> blame_for_damage(Cluster& cluster, Job& job) {
   return cause;
 }
 
+// A machine that has vanished will not be in the next attempt, so that need not be put off.
+void end_for_lost_touch(Cluster& cluster, Job& job, const std::set<NodeName>& blamed) {
+  if (std::ranges::none_of(blamed, [&](const NodeName& name) {
+        return is_responsive(cluster, cluster.workers.at(name));
+      }))
+    job.fruitless = 0;
+  fail_attempt(cluster, job, fmt::format("its workers lost touch with {}", list_of(blamed)));
+}
+
 void end_broken(Cluster& cluster, Job& job, Rank witness) {
   if (const auto cause = blame_for_damage(cluster, job)) return fail_attempt(cluster, job, *cause);
   const std::set<NodeName> blamed = blame_for_links(cluster, job);
-  fail_attempt(cluster, job,
-               blamed.empty() ? std::string(job.run->statuses[witness.value].reason)
-                              : fmt::format("its workers lost touch with {}", list_of(blamed)));
+  if (!blamed.empty()) return end_for_lost_touch(cluster, job, blamed);
+  fail_attempt(cluster, job, std::string(job.run->statuses[witness.value].reason));
 }
 
 bool accuses_a_silent_worker(Cluster& cluster, const Job& job, Rank witness) {
@@ -258,6 +268,10 @@ void watch_attempt(Cluster& cluster, Job& job) {
       }))
     run.trouble_since.reset();
   if (run.trouble_since) return judge(cluster, job);
+  if (Worker* const lost = watch_quiet_members(cluster, job)) {
+    blame(cluster, *lost, kLostLinks);
+    return end_for_lost_touch(cluster, job, {lost->name()});
+  }
   if (Worker* const deaf = find_deaf_member(cluster, job)) {
     blame(cluster, *deaf, "it did not follow its orders");
     return fail_attempt(cluster, job, fmt::format("{} does not hear the leader", deaf->name()));

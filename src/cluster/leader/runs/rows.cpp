@@ -2,6 +2,7 @@
 
 #include "cluster/leader/crews/shown_steps.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/jobs/save_interval.hpp"
 #include "cluster/leader/machines/speeds.hpp"
 #include "cluster/leader/runs/inquiry.hpp"
 
@@ -28,6 +29,7 @@ void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows) {
       return end_attempt(cluster, job, "it went past its new end, and goes back to stop there");
     } else if (is_finite(row)) {
       job.log.append(row);
+      ++job.run->uncounted_steps;
       job.fruitless = 0;
       job.progress().may_break = false;  // the steps that it was about have all come out again
     } else {
@@ -40,7 +42,10 @@ void take_rows(Cluster& cluster, Job& job, std::span<const Row> rows) {
     job.pace.add(cluster.now - job.run->last_row_at, reached - before, job.spec().settings.time,
                  job.log.last());
   job.run->advanced_at = job.run->last_row_at = cluster.now;
-  if (!job.run->first_row_at) job.run->first_row_at = cluster.now;
+  if (!job.run->first_row_at) {
+    job.run->first_row_at = cluster.now;
+    count_from_first_row(cluster, job);
+  }
   if (const auto since = std::exchange(job.unpaid_since, std::nullopt))
     charge_pause(cluster, job, cluster.now - *since);
   cluster.touch(job.id);

@@ -7,6 +7,8 @@
 #include "cluster/leader/data/joins.hpp"
 #include "cluster/leader/data/save_places.hpp"
 #include "cluster/leader/jobs/attempts.hpp"
+#include "cluster/leader/jobs/save_interval.hpp"
+#include "cluster/leader/jobs/timekeeping.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "cluster/leader/machines/stragglers.hpp"
@@ -141,7 +143,7 @@ void commit(Cluster& cluster, Job& job, Step step) {
       save.notice->finished || save.notice->converged ? error_met_at(job, row) : std::nullopt;
   progress.seconds_per_step = job.seconds_per_step;
   if (step >= job.next.attempt->replay_to) progress.may_break = false;
-  if (!save.notice->timings.empty()) progress.save_timings = save.notice->timings;
+  progress.last_hour = job.last_hour;
   progress.saved_date = cluster.date;
   progress.save_seconds = cluster.now - save.since;
   if (save.notice->last || is_complete(cluster, job))
@@ -251,6 +253,8 @@ void take_save_report(Cluster& cluster, Job& job, const AttemptReport& report) {
     for (const SaveNotice& notice : report.notices)
       if (PendingSave* const save = pending(cluster, job, notice.step); save && !save->notice)
         save->notice = notice;
+  if (const auto& timing = report.status.timed_save; timing && take_timing(job, *timing))
+    count_save(job, *timing);
   for (const ProtectResult& result : report.shards) {
     take_result(cluster, job, report.rank, result);
     take_slip(cluster, *job.run->members[report.rank.value], result);

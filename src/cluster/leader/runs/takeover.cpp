@@ -3,6 +3,7 @@
 #include "cluster/leader/crews/shown_steps.hpp"
 #include "cluster/leader/data/floors.hpp"
 #include "cluster/leader/data/save_places.hpp"
+#include "cluster/leader/jobs/timekeeping.hpp"
 #include "cluster/leader/machines/claims.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -48,6 +49,7 @@ void complete(Cluster& cluster, Job& job, Step step) {
     if (plan.is_for_speed) remember_as_it_left(cluster, predecessor);
     run.statuses[rank.value] = run.successors.at(rank);
     run.jammed_since.erase(rank);
+    run.quiet_peers.erase(rank);
     job.placements[rank.value] = {.owner = worker.name()};
     summary.came.insert(worker.name());
     summary.went.insert(predecessor.name());
@@ -62,6 +64,7 @@ void complete(Cluster& cluster, Job& job, Step step) {
     past.push_back(summary);
   });
   if (plan.is_for_speed) charge_pause(cluster, job, summary.seconds);
+  if (plan.then_saves) count_loss(job, summary.seconds);
   run.takeovers_done = job.next.attempt->takeovers;
   run.has_told_pause = false;
   run.saving_in_sight = 0;

@@ -54,6 +54,8 @@ struct Worker {
   double reserved_until = kLongAgo;
   JobId standby_for;  // the job for which it keeps a solver ready
   double standby_until = kLongAgo;
+  std::optional<ProtectTask> fetch_ahead;  // as in Errands
+  double fetches_until = kLongAgo;
 
   double demerits = 0;  // failures laid at its door, fading with age
   double demerit_at = kLongAgo;
@@ -144,6 +146,7 @@ struct LiveAttempt {
   bool all_started = false;
   std::vector<SolverStatus> statuses;  // by rank
   std::optional<double> trouble_since;
+  std::map<Rank, QuietPeers> quiet_peers;  // of the ranks that have any
 
   std::map<Rank, SolverStatus> successors;  // of the planned takeover
   double successor_changed_at = 0;
@@ -153,12 +156,14 @@ struct LiveAttempt {
   double launched_at = 0;       // its last rank
   std::optional<double> first_row_at;
   double last_row_at = 0;
+  Index uncounted_steps = 0;  // new ones, that Job::last_hour lacks
 
   Index placed_as_of = -1;  // Cluster::storage_changes and health_changes
   bool patched = false;     // the placements are not those that a fresh choice would give
   std::optional<double> awaits_room_since;  // its placements were first kept for full holders
   std::optional<double> awaits_room_until;  // while they still are: when to look again
   std::map<Step, PendingSave> saves;
+  bool hurries_saves = false;  // as in Directive
   // The dates of its last two commits. A save that is first heard of began after the older.
   std::array<double, 2> committed{};
   std::string save_trouble;        // since the last commit
@@ -173,6 +178,8 @@ struct LiveAttempt {
   double saving_in_sight = 0;  // the share of the step that the best move would save
   std::map<Rank, double> jammed_since;    // links that hold their messages up
   std::map<NodeName, double> slow_disks;  // by how many times
+
+  double seconds_without_a_row(double now) const { return first_row_at ? now - last_row_at : 0; }
 };
 
 // A crew that is yet to be claimed.
@@ -241,6 +248,7 @@ struct Job {
   std::map<NodeName, Index> suspicions;
   double seconds_per_step = 0;
   Pace pace;
+  LastHour last_hour;
   std::optional<double> held_up_since;  // its saves have failed, or been too weak to commit
   std::optional<double> cramped_since;  // it has had a fallback, and no room for a further save
   Loss loss;

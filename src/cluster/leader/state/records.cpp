@@ -41,7 +41,8 @@ MILLRACE_JSON(OwedRacks, racks, draining)
 MILLRACE_JSON(Progress, owed, kept, inquiry, saved_protection, orders, fallbacks, failed_rebuilds,
               unannounced, transfers, life, ticket, cause, attempt, verified, abandoned, save,
               saved_row, saved_date, save_seconds, save_timings, seconds_per_step, started,
-              departed, may_break, breaks, met_error, pauses_repaid, shrank_at, receipts)
+              departed, may_break, breaks, met_error, pauses_repaid, shrank_at, receipts,
+              calm_since, calm_spells, last_hour)
 MILLRACE_JSON(DatasetRecord, follows, replaces, manifest, kept, user, checked, release,
               lists_former_holders, first_part, era)
 MILLRACE_JSON(Strike, attempt, step)

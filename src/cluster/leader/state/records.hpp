@@ -14,6 +14,7 @@
 #include "cluster/leader/state/findings.hpp"
 #include "cluster/leader/state/kept.hpp"
 #include "cluster/leader/state/life.hpp"
+#include "cluster/leader/state/time_spent.hpp"
 #include "cluster/protocol/heartbeat.hpp"
 #include "saving/placement.hpp"
 
@@ -286,6 +287,9 @@ struct Progress {
   double seconds_per_step = 0;           // at that save
   double pauses_repaid = 0;  // the steady date when its budget will have paid for its moves
   std::array<double, 2> shrank_at{};  // to leave slow machines, the last two times
+  std::optional<double> calm_since;   // the steady date when it went on from its last failure
+  std::vector<double> calm_spells;    // seconds of stepping between its last few failures
+  LastHour last_hour;                 // as of its last save, or the end of an attempt
 
   std::optional<double> started;
   std::optional<double> ended;
