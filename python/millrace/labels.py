@@ -23,6 +23,9 @@ COLUMNS = {
     "dissipation": ("dissipation", "U^3 h^-1"),
     "energy_residual": ("residual of the energy's budget", "U^3 h^-1"),
     "wall_power": ("power of the walls", "U^3 h^-1"),
+    "fringe_power": ("power of the fringe", "U^3 h^-1"),
+    "inflow_re_tau": ("friction Reynolds number of the inflow", "1"),
+    "inflow_turbulent_energy": ("turbulent kinetic energy of the inflow", "U^2"),
     "surface_stress": ("drag of the solid ground", "U^2"),
     "canopy_stress": ("drag of the canopy", "U^2"),
     **{f"{side}_stress_{axis}": (f"stress on the {side} wall along {axis}", "U^2")

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "base/json.hpp"
 #include "base/portable_math.hpp"
+#include "case/ambient.hpp"
 #include "case/drives.hpp"
 #include "case/friction.hpp"
 #include "case/pulsed_bulk.hpp"
@@ -306,9 +307,10 @@ double next_oscillation_phase(const Case& parent, double time, double begin, con
 }
 
 // An earlier release may have expected other speeds of the same case.
-Case with_speeds_renewed(Case settings) {
-  expect_velocities(settings);
-  return settings;
+Case with_speeds_renewed(const Case& settings) {
+  Case ambient = ambient_of(settings);
+  expect_velocities(ambient);
+  return ambient;
 }
 
 // What a pulsation adds to the bulk velocity at that phase.

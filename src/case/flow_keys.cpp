@@ -4,6 +4,7 @@
 #include <regex>
 
 #include "base/error.hpp"
+#include "case/ambient.hpp"
 #include "case/extremes.hpp"
 #include "case/key_rows.hpp"
 #include "case/scales.hpp"
@@ -173,7 +174,7 @@ void complete_flow(const Section& section, Case& c) {
   }
   require_viscosity_where_walls_act(section, c);
   expect_velocities(c);
-  const std::vector<Extreme> extremes = extremes_of(c);
+  const std::vector<Extreme> extremes = extremes_of(ambient_of(c));
   expect_extremes(extremes, c);
   if (const auto frame = section.find("frame_velocity"); !frame || frame->is("auto"))
     flow.frame_velocity =

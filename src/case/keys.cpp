@@ -7,6 +7,7 @@
 #include "case/case_file.hpp"
 #include "case/expected_dt.hpp"
 #include "case/extremes.hpp"
+#include "case/fringe.hpp"
 #include "case/key_rows.hpp"
 #include "case/natural_faces.hpp"
 #include "case/precision.hpp"
@@ -321,10 +322,13 @@ AllowedRange heights_of(const Grid& grid) {
 const std::vector<KeyTable>& case_tables() {
   static const std::vector<KeyTable> tables = [] {
     std::vector<KeyTable> all{
-        {.keys = {{"name", PLAIN(name, text(200))}, scalars_key()}}, walls_table(), grid_table()};
+        {.keys = {{"name", PLAIN(name, text(200))}, Fringe::key_of_scalars()}},
+        walls_table(),
+        grid_table()};
     std::ranges::move(terms::key_tables(), std::back_inserter(all));
-    all.insert(all.end(), {flow_table(), initial_table(), time_table(), statistics_table(),
-                           checkpoint_table(), output_table(), resources_table(), solver_table()});
+    all.insert(all.end(), {Fringe::keys(), flow_table(), initial_table(), time_table(),
+                           statistics_table(), checkpoint_table(), output_table(),
+                           resources_table(), solver_table(), Fringe::checks()});
     return all;
   }();
   return tables;

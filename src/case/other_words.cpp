@@ -34,6 +34,7 @@ const std::vector<Meaning>& meanings() {
       {{"roughness", "z0", "forest", "vegetation"}, "give height and drag under [canopy]"},
       {{"terrain", "topography", "hill", "obstacle", "riblets"},
        "give a shape, or the path of a height map, under [surface]"},
+      {{"fringe", "precursor", "inlet", "outflow", "recycling"}, "give kind and x under [inflow]"},
       {{"reynolds"}, "give re_bulk or re_tau under [flow]"},
       {{"nu"}, "give viscosity under [flow]"}};
   return all;

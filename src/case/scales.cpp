@@ -5,6 +5,7 @@
 #include <numbers>
 
 #include "base/portable_math.hpp"
+#include "case/ambient.hpp"
 #include "case/bisection.hpp"
 #include "case/drives.hpp"
 #include "case/friction.hpp"
@@ -259,6 +260,7 @@ double unturned_speed(const Case& settings) {
 }
 
 std::optional<double> value_drawn_to(const Case& settings, const ScalarSettings& scalar) {
+  if (const auto value = value_on_entry(settings, scalar)) return value;
   return terms::mapped_decay(settings, scalar) > 0 ? std::optional(0.0) : std::nullopt;
 }
 
@@ -336,6 +338,12 @@ double usual_speed(const Case& settings) {
 }
 
 void expect_velocities(Case& settings) {
+  if (has_ambient(settings)) {
+    Case ambient = ambient_of(settings);
+    expect_velocities(ambient);
+    settings.flow = ambient.flow;
+    return;
+  }
   FlowSettings& flow = settings.flow;
   const double nu = flow.viscosity;
   const double coriolis = 2 * std::abs(flow.rotation[1]);

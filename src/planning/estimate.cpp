@@ -4,6 +4,7 @@
 
 #include "analysis/statistics/local_shape.hpp"
 #include "analysis/statistics/windows.hpp"
+#include "case/ambient.hpp"
 #include "case/expected_dt.hpp"
 #include "planning/kept_data.hpp"
 #include "planning/planner.hpp"
@@ -35,9 +36,10 @@ double seconds_of(const StepWork& work, const MachineFigures& machine) {
 // Once the windows are full. Ranks keep them by height.
 double statistics_bytes(const Case& settings, const Layout& layout) {
   Index values = 0;
+  const Ambient ambient(settings);
   for (const StatisticKind& kind : kStatisticKinds)
-    for (const StatisticArray& array : arrays_of(kind, settings))
-      values += array.heights.size() * most_slots(kind) * kind.width(settings);
+    for (const StatisticArray& array : arrays_of(kind, ambient.settings()))
+      values += array.heights.size() * most_slots(kind) * kind.width(ambient.settings());
   double own = static_cast<double>(values) /
                static_cast<double>(std::min(layout.ranks(), settings.grid.ny()));
   for (Index number = 0; number < std::ssize(local_averages_of(settings)); ++number)

@@ -9,6 +9,7 @@
 #include "case/scales.hpp"
 #include "messages/reduction.hpp"
 #include "solver/whole_lines.hpp"
+#include "stepping/prefixed.hpp"
 
 namespace millrace::inline solver {
 namespace {
@@ -38,14 +39,16 @@ std::vector<InPlane> shared_means(ArraySource& arrays, Index ny, Team& team) {
   return means;
 }
 
-void give_stored(const Simulation::TakeField& take, const Assignment& assignment,
-                 ArraySource& arrays, Team& team) {
+void give_stored(const Simulation::TakeField& take, std::string_view prefix,
+                 const Assignment& assignment, ArraySource& all, Team& team) {
   const Manifest& start = *assignment.start;
   const Case& settings = assignment.settings;
   const FieldInfo& field = start.header.field;
-  const auto is_stored = [&](const std::string& array) {
+  const auto has = [&](const std::string& array) {
     return std::ranges::count(start.shards.front().pieces, array, &Piece::array) > 0;
   };
+  Prefixed arrays(all, has(std::string(prefix) + "u") ? prefix : "");
+  const auto is_stored = [&](const std::string& array) { return has(arrays.whole_name(array)); };
   Conversion conversion = assignment.conversion.value_or(Conversion{});
   const std::vector<InPlane> means = assignment.conversion && is_stored("plane_means")
                                          ? shared_means(arrays, field.grid.ny(), team)
@@ -71,8 +74,9 @@ void give_stored(const Simulation::TakeField& take, const Assignment& assignment
 
 void start_from_stored(Simulation& simulation, const Assignment& assignment, ArraySource& arrays,
                        Team& team) {
-  simulation.start_from(
-      [&](const Simulation::TakeField& take) { give_stored(take, assignment, arrays, team); });
+  simulation.start_from([&](const Simulation::TakeField& take, std::string_view prefix) {
+    give_stored(take, prefix, assignment, arrays, team);
+  });
 }
 
 }  // namespace millrace::inline solver

@@ -33,6 +33,16 @@ class Integrator {
   void settle();
   void verify() const;
 
+  // The parts of `advance`, for a caller who takes several flows through the same step.
+  double begin_step(int signal, std::optional<double> size);  // returns the size that it wants
+  // Returns false if the step must be shorter. With one solve, it can be tried again in any case.
+  bool try_step(double dt, Amendment<Real>* amendment = nullptr);
+  double halve_until(double dt, const std::function<bool(double)>& succeeds);
+  int finish_step(double dt, const Amendment<Real>* amendment = nullptr);
+  void await_ghosts() { stepper_.await_ghosts(); }
+  const Stepper<Real>& stepper() const { return stepper_; }
+  const MeanFlow& means() const { return now_.means; }
+
   std::optional<Row> take_row();
   Flow flow() const;
   SimulationState state() const;
@@ -45,11 +55,11 @@ class Integrator {
   std::uint64_t sum_of_fields() const;
   // Makes the fields, as they were given, ready for the first step.
   void finish_start();
-  void make_step(std::optional<double> size);
   // Each returns false if the step must be shorter. The velocity and scalars are then as they were,
   // but step_rk3 keeps the pressure and force of the stages that it finished, as its next guess.
-  bool step_one_solve(double dt);
+  bool predict_one_solve(double dt, Amendment<Real>* amendment = nullptr);
   bool step_rk3(double dt);
+  void correct_one_solve(double dt);
 
   bool predict(std::span<const StageTask> stages, const SplitFields<Real>& older,
                const SplitFields<Real>& from, const Projection<Real>& projection, double dt);
@@ -58,7 +68,7 @@ class Integrator {
   void take_measures(const Measures& measures);
   [[noreturn]] void blow_up(std::string_view what = "the flow");
   void require_range(const ScalarSettings& scalar, const ConstView& values) const;
-  void guard_scalars(double dt);
+  void guard_scalars(double dt, const Amendment<Real>* amendment = nullptr);
   void complete_peaks(double time);
   void stop_in_ground();
   void find_first_pressure();
@@ -90,8 +100,9 @@ class Integrator {
   MeanProfile hydrostatic_{settings.grid.ny()};
   History history_;
   ShownSizes shown_;
-  PressureTimes pressure_times_;  // during a step
-  Peaks peaks_;                   // of the present flow, just before its projection
+  PressureTimes pressure_times_;                 // during a step
+  std::array<StageTask, kStages.size()> tasks_;  // likewise; the stepper checks them
+  Peaks peaks_;                                  // of the present flow, just before its projection
 
   Stepper<Real> stepper_{block, settings, band_, one_solve_ ? std::ssize(kStages) : 1};
   Gauges gauges_{settings, block.team, stepper_.terms()};

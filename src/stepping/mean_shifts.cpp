@@ -13,6 +13,13 @@ double weighted_height(const Grid& grid, const Table<double>& weight) {
 
 }  // namespace
 
+double add_flow_rate(const SweepTables& tables, double rate, MeanProfile& mean) {
+  const Table<double>& weight = tables.band.weight();
+  const double added = rate / weighted_height(tables.grid, weight);
+  for (Index j = 0; j < tables.grid.ny(); ++j) mean[j] += weight[j] * added;
+  return added;
+}
+
 double restore_momentum(const SweepTables& tables, const SweepTotals& totals, double drift_time,
                         MeanFlow& means) {
   const Grid& grid = tables.grid;
@@ -27,9 +34,7 @@ double restore_momentum(const SweepTables& tables, const SweepTotals& totals, do
   const double bulk = tables.equations.bulk_velocity(time) - tables.flow.frame_velocity;
   double shortfall = 0;
   for (Index j = 0; j < grid.ny(); ++j) shortfall += grid.dy(j) * (bulk - means[kU][j]);
-  const double added = shortfall / weighted_height(grid, weight);
-  for (Index j = 0; j < grid.ny(); ++j) means[kU][j] += weight[j] * added;
-  return added;
+  return add_flow_rate(tables, shortfall, means[kU]);
 }
 
 void restore_bulk(const Case& settings, const MeanFlow& wanted, double most, InPlane& added,

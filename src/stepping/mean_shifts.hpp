@@ -5,6 +5,9 @@
 
 namespace millrace::inline stepping {
 
+// Adds that flow rate to a profile, in the shape of W. Returns the velocity added where W is 1.
+double add_flow_rate(const SweepTables& tables, double rate, MeanProfile& mean);
+
 // Takes back the momentum that the last stage made out of its input's divergence, over
 // `drift_time`, and restores the flow rate. Returns the velocity that the flow rate needed.
 double restore_momentum(const SweepTables& tables, const SweepTotals& totals, double drift_time,

@@ -3,34 +3,25 @@
 #include <variant>
 
 #include "base/error.hpp"
-#include "physics/scalar_starts.hpp"
-#include "physics/starts.hpp"
-#include "stepping/integrator.hpp"
+#include "stepping/fringe_flow.hpp"
+#include "stepping/starting.hpp"
 
 namespace millrace::inline stepping {
 namespace {
 
-using AnyIntegrator = std::variant<Integrator<double>, Integrator<float>>;
+using AnyIntegrator =
+    std::variant<Integrator<double>, Integrator<float>, FringeFlow<double>, FringeFlow<float>>;
+
+template <class Real>
+AnyIntegrator integrator_in(const Case& settings, Team& team) {
+  if (has_ambient(settings))
+    return AnyIntegrator(std::in_place_type<FringeFlow<Real>>, settings, team);
+  return AnyIntegrator(std::in_place_type<Integrator<Real>>, settings, team);
+}
 
 AnyIntegrator integrator_for(const Case& settings, Team& team) {
-  if (settings.solver.precision == Precision::mixed)
-    return AnyIntegrator(std::in_place_type<Integrator<float>>, settings, team);
-  return AnyIntegrator(std::in_place_type<Integrator<double>>, settings, team);
-}
-
-void for_each_part(const Block& block, const std::function<void(const Box&)>& body) {
-  const Box& box = block.box;
-  const Index parts = std::min<Index>(block.team.threads.size(), box.y.size());
-  block.team.threads.for_each(parts, [&](Index part, int) {
-    body({box.y.part(part, parts), box.z, box.x});
-  });
-}
-
-void add_noise(const Case& settings, const Block& block, Index field, const View& to) {
-  if (field < kComponents) return;
-  for_each_part(block, [&](const Box& part) {
-    add_scalar_noise(settings, field - kComponents, to.sub(part));
-  });
+  if (settings.solver.precision == Precision::mixed) return integrator_in<float>(settings, team);
+  return integrator_in<double>(settings, team);
 }
 
 }  // namespace
@@ -54,35 +45,15 @@ Simulation::Simulation(const Case& settings, Team& team)
 Simulation::~Simulation() = default;
 
 void Simulation::start() {
-  state_->with([](auto& s) {
-    if (s.settings.initial.is_stored())
-      fail("this case starts from a stored field, and none was given");
-    s.start([&] {
-      s.split_built_in([&](Index field, const View& into) {
-        fill_scalar(s.settings, field - kComponents, into);
-        add_noise(s.settings, s.block, field, into);
-      });
-    });
-  });
+  state_->with([](auto& s) { start_built_in(s); });
 }
 
 void Simulation::start_from(ArraySource& field, const Holds& holds) {
-  start_from([&](const TakeField& take) { take(field, holds); });
+  start_from([&](const TakeField& take, std::string_view /*prefix*/) { take(field, holds); });
 }
 
-void Simulation::start_from(const std::function<void(const TakeField&)>& give) {
-  state_->with([&](auto& s) {
-    const auto take = [&](ArraySource& source, const Holds& holds) {
-      s.split_given([&](Index field, const View& into) {
-        if (field < kComponents || (holds && holds(s.kinds[field].name)))
-          source.read(s.kinds[field].name, into);
-        else
-          fill_scalar(s.settings, field - kComponents, into);
-        add_noise(s.settings, s.block, field, into);
-      });
-    };
-    s.start([&] { give(take); });
-  });
+void Simulation::start_from(const GiveField& give) {
+  state_->with([&](auto& s) { start_given(s, give); });
 }
 
 void Simulation::restore(ByteView scalars, ArraySource& arrays) {

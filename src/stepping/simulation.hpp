@@ -50,6 +50,10 @@ struct Flow {
   double next_dt = 0;                             // what the next step will try first
   std::span<const terms::Reading> readings;       // of the terms' gauges
   double drive = 0;                               // -dp/dx, over the last step
+  // Null unless the case has one (see case/ambient.hpp). It holds until the next call of `flow`.
+  const Flow* ambient = nullptr;
+
+  const Flow& or_ambient() const { return ambient != nullptr ? *ambient : *this; }
 };
 
 // Everything that feeds a later step.
@@ -75,9 +79,10 @@ class Simulation {
   using Holds = std::function<bool(std::string_view)>;
   void start_from(ArraySource& field, const Holds& holds = {});
   // A start is made twice, so that a flipped bit shows. Here `give` builds the field anew each
-  // time.
+  // time, from the stored arrays whose names have that prefix, or else from the usual ones.
   using TakeField = std::function<void(ArraySource&, const Holds&)>;
-  void start_from(const std::function<void(const TakeField&)>& give);
+  using GiveField = std::function<void(const TakeField&, std::string_view prefix)>;
+  void start_from(const GiveField& give);
   // From a state saved on any layout.
   void restore(ByteView scalars, ArraySource& arrays);
 

@@ -1,5 +1,6 @@
 #include "stepping/step_work.hpp"
 
+#include "case/ambient.hpp"
 #include "case/averages.hpp"
 #include "case/terms/traits.hpp"
 #include "pressure/pressure_work.hpp"
@@ -16,6 +17,7 @@ constexpr double kStageSeconds = 3.6e-9;
 constexpr double kJoinedSeconds = 2.5e-9;
 constexpr double kProjectionSeconds = 6e-9;
 constexpr double kGhostSeconds = 3.5e-9;
+constexpr double kBlendSeconds = 1e-9;  // for each field of a cell
 // Those times are in double.
 template <class Real>
 constexpr double kShareOfTime = std::is_same_v<Real, float> ? 0.55 : 1;
@@ -122,7 +124,9 @@ StepWork work_in(const Case& settings, const Layout& layout) {
   const double sheets = (4 + scalars) * (joined.tallest_system + 2 * stages);
   const double sweep = effort * stages * cells_swept(block, depth, kVectorValues<Real>) *
                        (ny * kStageSeconds + joined.count * kJoinedSeconds);
-  const double projection = points * kProjectionSeconds + ghosts * kGhostSeconds;
+  // The busiest rank may lie wholly where the ambient flow is blended in.
+  const double blend = has_ambient(settings) ? fields * kBlendSeconds : 0;
+  const double projection = points * (kProjectionSeconds + blend) + ghosts * kGhostSeconds;
   const Sampled sampled = sampled_in(block, settings);
   const double averages =
       fields * (sampled.cells * kSampledCellSeconds + sampled.places * kSampledPlaceSeconds);
@@ -145,12 +149,21 @@ bool is_mixed(const Case& settings) { return settings.solver.precision == Precis
 }  // namespace
 
 Index saved_bytes_per_point(const Case& settings) {
-  return (kComponents + std::ssize(settings.scalars) + 2) *
+  return flows_stepped(settings) * (kComponents + std::ssize(settings.scalars) + 2) *
          ArrayForm{is_mixed(settings)}.value_bytes();
 }
 
 StepWork step_work(const Case& settings, const Layout& layout) {
-  return is_mixed(settings) ? work_in<float>(settings, layout) : work_in<double>(settings, layout);
+  const auto work_of = is_mixed(settings) ? work_in<float> : work_in<double>;
+  StepWork work = work_of(settings, layout);
+  if (flows_stepped(settings) == 1) return work;
+  Case ambient = ambient_of(settings);
+  ambient.own.edit<LocalAverageSettings>() = {};
+  const StepWork more = work_of(ambient, layout);
+  for (const auto part : {&StepWork::arithmetic_seconds, &StepWork::bytes, &StepWork::messages,
+                          &StepWork::exchanges, &StepWork::memory_bytes})
+    work.*part += more.*part;
+  return work;
 }
 
 }  // namespace millrace::inline stepping

@@ -109,6 +109,9 @@ const SweepTotals& Stepper<Real>::predict(SweepPlan plan, const SplitFields<Real
                     {velocity, phi, 1 / projection.step, kExplicitCflInY / dt, kShareOfVInLag,
                      kMostExplicitCfl / dt},
                     next_->fluctuations});
+  amendment_ = projection.amendment;
+  if (amendment_ != nullptr)
+    amendment_->amend({next_->fluctuations, phi, projection.step, next_time_, tables_, delivered_});
 
   // Extrapolation would let the arbitrary constant in p grow without bound.
   const PressureGuess guess = projection.guess;
@@ -140,7 +143,8 @@ double Stepper<Real>::correct() {
   };
   for (Index field = 0; field < means.fields(); ++field)
     for (Index j = 0; j < block_.grid.ny(); ++j) means[field][j] += moved(field, j);
-  const double added = restore_momentum(tables_, *predicted_, drift_time_, means);
+  double added = restore_momentum(tables_, *predicted_, drift_time_, means);
+  if (amendment_ != nullptr) added += amendment_->shift(tables_, means);
   restore_scalars(tables_, *predicted_, means);
   add_origins(tables_, means);
   tables_.equations.fill_ghosts(means, next_time_);

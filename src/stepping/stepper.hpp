@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "pressure/pressure_solver.hpp"
+#include "stepping/amendment.hpp"
 #include "stepping/halo.hpp"
 #include "stepping/split_fields.hpp"
 #include "stepping/tile_sweep.hpp"
@@ -34,6 +35,7 @@ struct Projection {
   SplitFields<Real>& next;
   double step = 0;
   PressureGuess guess;
+  Amendment<Real>* amendment = nullptr;
 };
 
 // Every rank makes the same calls. Each that reads an array checks its sums, and throws WrongBits
@@ -76,6 +78,8 @@ class Stepper {
   void complete_at_walls(SplitFields<Real>& fields, double time, bool projected = true);
 
   const SweepTotals& predicted() const { return *predicted_; }
+  const FieldsOf<Real>& predicted_fields() const { return next_->fluctuations; }
+  const SweepTables& tables() const { return tables_; }
   DeliveredBits<Real> delivered() const { return delivered_; }
   std::span<const EddySpeeds> eddy_speeds() const { return tables_.eddy_speeds; }
   const MeanEquations& mean_equations() const { return tables_.equations; }
@@ -113,6 +117,7 @@ class Stepper {
   BasicView<Real> pressure_;  // the newer one
   Correction<Real> correction_;
   SplitFields<Real>* next_ = nullptr;
+  Amendment<Real>* amendment_ = nullptr;
   double next_time_ = 0;
   const SweepTotals* predicted_ = nullptr;
   double drift_time_ = 0;

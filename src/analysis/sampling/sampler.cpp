@@ -87,11 +87,11 @@ ScalarLevels levels_of(const Flow& flow, const Case& settings) {
 
 }  // namespace
 
-Sampler::Sampler(const Case& settings, Team& team)
-    : settings_(settings),
-      grid_(settings.grid),
+Sampler::Sampler(const Case& whole, Team& team)
+    : whole_(whole),
+      grid_(whole.grid),
       team_(team),
-      windows_(Windows::for_case(settings)),
+      windows_(Windows::for_case(whole)),
       moments_(grid_.ny()),
       budgets_(grid_.ny()),
       quadrants_(grid_.ny()),
@@ -101,30 +101,30 @@ Sampler::Sampler(const Case& settings, Team& team)
       means_(grid_.ny()),
       variances_(grid_.ny()),
       plane_reduction_(team, Reduction::Over::job, Reduction::To::all, std::ssize(plane_sums_), 0),
-      sums_(settings, team),
-      flow_sampler_(settings, team.threads, sums_),
-      plane_spectra_(kSpectra, spectra_planes(settings), settings, team),
-      histograms_(settings, team.threads) {
+      sums_(settings_, team),
+      flow_sampler_(settings_, team.threads, sums_),
+      plane_spectra_(kSpectra, spectra_planes(settings_), settings_, team),
+      histograms_(settings_, team.threads) {
   const auto add_spectra = [&](const SpectraRecipe& chosen, const SpectraRecipe& everywhere) {
     for (const Along axis : kAlongWalls) {
-      spectra_.push_back(chosen_spectra(chosen, settings, team, axis));
-      spectrograms_.push_back(spectrogram(everywhere, settings, team, axis));
+      spectra_.push_back(chosen_spectra(chosen, settings_, team, axis));
+      spectrograms_.push_back(spectrogram(everywhere, settings_, team, axis));
     }
   };
   add_spectra(kSpectra, kSpectrograms);
-  if (!settings.scalars.empty())
-    add_spectra(of_scalars(Statistic::scalar_spectra, settings),
-                of_scalars(Statistic::scalar_spectrograms, settings));
+  if (!settings_.scalars.empty())
+    add_spectra(of_scalars(Statistic::scalar_spectra, settings_),
+                of_scalars(Statistic::scalar_spectrograms, settings_));
 
   windows_.reserve();
   const Range heights = kept_heights(team.layout, team.rank(), grid_.ny());
   for (const StatisticKind& kind : kStatisticKinds)
-    for (const auto& [name, all] : arrays_of(kind, settings))
+    for (const auto& [name, all] : arrays_of(kind, settings_))
       if (const Range own = all.intersect(heights); !own.empty())
-        kept_.emplace_back(kind, StatisticArray{name, own}, settings);
+        kept_.emplace_back(kind, StatisticArray{name, own}, settings_);
 
-  for (Index number = 0; number < std::ssize(local_averages_of(settings)); ++number)
-    locals_.emplace_back(settings, number, team);
+  for (Index number = 0; number < std::ssize(local_averages_of(whole)); ++number)
+    locals_.emplace_back(whole, number, team);
   if (!locals_.empty()) pressure_sum_.emplace(team, Reduction::Over::job, Reduction::To::all, 1, 0);
 }
 
@@ -148,9 +148,10 @@ void Sampler::observe(const Flow& flow) {
   bool is_due = false;
   guard_.change([&] {
     is_due = with_rounding(flow.time) >= windows_.start_time &&
-             windows_.samples_step(settings_, flow.step, flow.time, weight);
+             windows_.samples_step(whole_, flow.step, flow.time, weight);
   });
   if (is_due) sample(flow, weight);
+  ambient_.verify();
 }
 
 bool Sampler::may_sample(Step step) const {
@@ -162,24 +163,25 @@ void Sampler::add_rows(Statistic statistic, std::vector<Sums>& planes) {
   for (Index j = 0; j < grid_.ny(); ++j) sums_.add(statistic, j, 0, values_of_one(planes[j]));
 }
 
-void Sampler::sample(const Flow& flow, double weight) {
+void Sampler::sample(const Flow& whole, double weight) {
+  const Flow& flow = whole.or_ambient();
   finish();
   while (!windows_.can_hold(flow.time)) {
     guard_.change([&] { windows_.join_pairs(); });
     for (WindowSums& sums : kept_) sums.join_pairs();
     for (LocalSampler& local : locals_) local.join_pairs();
   }
-  const ScalarLevels levels = locals_.empty() ? ScalarLevels{} : levels_of(flow, settings_);
+  const ScalarLevels levels = locals_.empty() ? ScalarLevels{} : levels_of(whole, whole_);
   guard_.change([&] {
     sampled_ = flow.step;
     weight_ = weight;
-    costly_ = windows_.makes_costly(settings_, flow.time, weight);
-    windows_.add(settings_, flow.time, weight_, costly_, levels);
+    costly_ = windows_.makes_costly(whole_, flow.time, weight);
+    windows_.add(whole_, flow.time, weight_, costly_, levels);
     next_hop_ = Hop::send_spectrogram_lines;
     keep_profiles(flow);
   });
 
-  add_to_local_averages(flow, levels);
+  add_to_local_averages(whole, levels);
   for (LineSpectra& spectra : spectra_) {
     spectra.read(flow);
     spectra.send();
@@ -377,6 +379,7 @@ std::uint64_t Sampler::checksum() const {
 }
 
 void Sampler::verify_sums() {
+  ambient_.verify();
   guard_.verify();
   for (WindowSums& sums : kept_) sums.verify(windows_);
   for (const LocalSampler& local : locals_) local.verify();

@@ -11,6 +11,7 @@
 #include "analysis/statistics/pressure_mean.hpp"
 #include "analysis/statistics/windows.hpp"
 #include "base/checksum_guard.hpp"
+#include "case/ambient.hpp"
 #include "messages/reduction.hpp"
 
 namespace millrace::inline analysis {
@@ -23,7 +24,7 @@ namespace millrace::inline analysis {
 // field.
 class Sampler {
  public:
-  Sampler(const Case& settings, Team& team);
+  Sampler(const Case& whole, Team& team);
 
   void restore(Windows windows, ArraySource& arrays);
   void observe(const Flow& flow);
@@ -55,7 +56,7 @@ class Sampler {
     none
   };
 
-  void sample(const Flow& flow, double weight);
+  void sample(const Flow& whole, double weight);
   void add_to_local_averages(const Flow& flow, const ScalarLevels& levels);
   void keep_profiles(const Flow& flow);
   void start_plane_means();
@@ -68,7 +69,9 @@ class Sampler {
   template <class Sums>
   void add_rows(Statistic statistic, std::vector<Sums>& planes);
 
-  const Case& settings_;
+  const Case& whole_;  // of the windows and the local averages
+  const Ambient ambient_{whole_};
+  const Case& settings_ = ambient_.settings();  // of the planes
   const Grid& grid_;
   Team& team_;
   Windows windows_;

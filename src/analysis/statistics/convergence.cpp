@@ -15,6 +15,7 @@
 #include "analysis/statistics/walls.hpp"
 #include "analysis/statistics/withheld.hpp"
 #include "base/portable_math.hpp"
+#include "case/ambient.hpp"
 #include "case/extremes.hpp"
 #include "case/relief.hpp"
 
@@ -50,6 +51,9 @@ constexpr double kMarginOfFloor = 1.1, kLackOfOneTurnover = 0.2;
 // With fewer, a drift could hide in the fit of a pulsation.
 constexpr Index kFewestPulsedWindows = 16;
 
+// The part of a span that may lie before time_to_flush.
+constexpr double kMostOfFlush = 0.05;
+
 constexpr double kUsualFrictionError = 0.005;
 constexpr double kLeastBalanceLimit = 0.02;
 
@@ -80,8 +84,8 @@ bool has_obstacles(const Case& settings) {
 
 class Judge {
  public:
-  Judge(const Case& settings, const Windows& windows, const OwnSums& own, const SumOverHeights& sum)
-      : settings_(settings), windows_(windows), own_(settings, own), sum_(sum) {}
+  Judge(const Case& whole, const Windows& windows, const OwnSums& own, const SumOverHeights& sum)
+      : whole_(whole), windows_(windows), own_(settings_, own), sum_(sum) {}
 
   Convergence of(const TimeSpan& span) {
     for (Index place = 0; place < windows_.count(); ++place) {
@@ -101,8 +105,10 @@ class Judge {
     sum_(values_of(std::span(totals_)));
 
     average_from(0, /*seeks_transient=*/true);
-    const bool may_cut = !span.from && !settings_.statistics.start_time;
-    average_from(may_cut && found_.turnovers >= kFewestTurnoversToCut ? end_of_transient() : 0);
+    may_cut_ = !span.from && !settings_.statistics.start_time;
+    average_from(may_cut_ && found_.turnovers >= kFewestTurnoversToCut
+                     ? std::max(end_of_transient(), end_of_flush())
+                     : 0);
     if (kept_.begin > 0) found_.transient_end = found_.total.first_time;
     found_.has_free_rolls = has_free_rolls();
     measure_errors();
@@ -218,6 +224,13 @@ class Judge {
     if (end == 0) return 0;
     // A transient's tail hides in the noise, so as much again goes too, up to half of the run.
     return std::max(clear_end, std::min(2 * end, half));
+  }
+
+  // The planes' series cannot show that, since they are of the ambient flow.
+  Index end_of_flush() const {
+    const auto first =
+        std::ranges::lower_bound(sampled_, time_to_flush(whole_), {}, &Window::first_time);
+    return first == sampled_.end() ? 0 : first - sampled_.begin();
   }
 
   // From the span's first window to its last, for each unit of the wall's area and of time.
@@ -437,7 +450,7 @@ class Judge {
       along_z = along_z && windows_.has_every_sample(Statistic::spanwise_flux, place);
     }
     sum_(values_of(std::span(means)));
-    if (!sheared_ || !has_something_to_judge()) return std::nullopt;
+    if (!sheared_ || !has_something_to_judge() || is_ambient_given(whole_)) return std::nullopt;
     const Case averaged = with_walls_shifted(settings_, joined.mean_wall_shifts());
     const std::vector<double> x = shear_stresses(means, averaged, 0).total,
                               z = shear_stresses(means, averaged, 1).total;
@@ -472,13 +485,13 @@ class Judge {
       needed = turnovers * std::max(excess * excess, balance / balance_limit);
     std::string fault;
     const bool has_scale = has_something_to_judge() && turnover_speed_ > 0;
-    const bool lacks_eddies =
-        has_scale && is_laminar() && !(sheared_ && asks_for_laminar_flow(found_.held));
+    const bool lacks_eddies = has_scale && is_laminar() && !is_ambient_given(whole_) &&
+                              !(sheared_ && asks_for_laminar_flow(found_.held));
     if (!has_scale) {
       fault = sheared_ ? "there is no wall stress" : "nothing stirs the fluid";
     } else if (lacks_eddies) {
       fault = why_laminar();
-    } else if (drive_changes_within(settings_, found_.total.first_time, found_.total.last_time)) {
+    } else if (drive_changes_within(whole_, found_.total.first_time, found_.total.last_time)) {
       fault = "the drive changes within the average";
       if (!pulse_.fault().empty())
         fault += ", so the pulsation stays in the means";
@@ -498,9 +511,16 @@ class Judge {
       fault =
           "an earlier release took its samples at the same few phases of the walls' oscillation";
       needed = std::max(needed, 2 * turnovers);
-    } else if (windows_.are_locked_to_forcing(settings_, found_.windows)) {
+    } else if (windows_.are_locked_to_forcing(whole_, found_.windows)) {
       fault = "its samples fell at the same few phases of the forcing";
       needed = std::max(needed, 2 * turnovers);
+    } else if (const double unflushed = time_to_flush(whole_) - found_.total.first_time;
+               has_ambient(whole_) && unflushed > kMostOfFlush * duration_) {
+      fault = fmt::format("it takes in the start, which has left the box only by time {:.3g}",
+                          time_to_flush(whole_));
+      needed = std::max(needed,
+                        turnover_speed_ * (may_cut_ ? unflushed + kFewestTurnovers / turnover_speed_
+                                                    : unflushed / kMostOfFlush));
     } else if (const auto changing = what_is_changing(wanted); !changing.empty()) {
       fault = fmt::format("the flow is still changing: {}", fmt::join(changing, ", "));
       needed = std::max(needed, 2 * turnovers);
@@ -535,13 +555,16 @@ class Judge {
     if (has_scale && !lacks_eddies)
       found_.time_needed = found_.converged ? 0 : (needed - turnovers) / turnover_speed_;
     found_.remarks = remarks_on_withheld(settings_, found_);
+    if (has_ambient(whole_)) found_.remarks += " The statistics of whole planes are the inflow's.";
     found_.verdict = !found_.converged ? text_of({fault, found_.time_needed}, found_.batches() > 0)
-                     : is_laminar()    ? "Converged to a laminar flow."
-                                       : "Converged.";
+                     : is_laminar() && !is_ambient_given(whole_) ? "Converged to a laminar flow."
+                                                                 : "Converged.";
     found_.verdict += found_.remarks;
   }
 
-  const Case& settings_;
+  const Case& whole_;
+  const Ambient ambient_{whole_};
+  const Case& settings_ = ambient_.settings();
   const Windows& windows_;
   OwnHeights own_;
   const SumOverHeights& sum_;
@@ -561,6 +584,7 @@ class Judge {
   double turnover_speed_ = 0;
   double duration_ = 0;
   double steadied_error_ = 0;  // the tested one, by Estimator::steadied
+  bool may_cut_ = false;
   bool is_frozen_ = false;
   Convergence found_;
   bool& sheared_ = found_.is_sheared;

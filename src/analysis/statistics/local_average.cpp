@@ -7,6 +7,7 @@
 #include "analysis/statistics/phase_fit.hpp"
 #include "analysis/statistics/scalar_quantities.hpp"
 #include "analysis/statistics/withheld.hpp"
+#include "case/ambient.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -25,10 +26,6 @@ constexpr const char* kBecauseOfRamp =
 constexpr const char* kBecauseOfMixing =
     "Its stresses are withheld, since they would count the pulsation. An average that keeps x "
     "gives them.";
-
-Index height_of_place(const Box& places, Index number) {
-  return places.y.begin + number / (places.z.size() * places.x.size());
-}
 
 std::vector<LocalAverage::Named> names_for(const Case& settings) {
   std::vector<LocalAverage::Named> names{
@@ -180,7 +177,15 @@ bool LocalAverage::evaluate(const double* place, std::span<const double> gains,
   return is_known;
 }
 
-void LocalAverage::complete(const double* place, Index j) {
+void LocalAverage::complete(const double* place, const Box& places, Index number) {
+  const Index row = number / places.x.size(), j = places.y.begin + row / places.z.size();
+  if (is_artificial(settings_, places.z.begin + row % places.z.size(),
+                    places.x.begin + number % places.x.size())) {
+    values_.assign(phases_shown_ * quantities_.size(), kUnknown);
+    errors_ = values_;
+    std::ranges::fill(without_batch_, values_);
+    return;
+  }
   covers_phases_ &= evaluate(place, estimator_.gains(), values_);
   if (!estimator_.pulse().unfitted_scalars().empty()) {
     evaluate(place, std::vector<double>(pieces_.size(), 1), plain_);
@@ -245,7 +250,7 @@ void LocalAverage::read(ArraySource& arrays, const std::function<void(const Loca
           errors.resize(phases_shown_ * places);
         }
         for (Index place = 0; place < places; ++place) {
-          complete(&sums_[place * shape_.width], height_of_place(part.places, place));
+          complete(&sums_[place * shape_.width], part.places, place);
           give(place, part);
         }
         take(part);
@@ -255,7 +260,7 @@ void LocalAverage::read(ArraySource& arrays, const std::function<void(const Loca
 void LocalAverage::survey(const Box& places, const double* sums,
                           const std::function<void(std::span<double>)>& take_maxima) {
   for (Index place = 0; place < places.size(); ++place)
-    complete(sums + place * shape_.width, height_of_place(places, place));
+    complete(sums + place * shape_.width, places, place);
   std::array worst{largest_error_, covers_phases_ ? 0.0 : 1.0};
   take_maxima(worst);
   largest_error_ = worst[0];

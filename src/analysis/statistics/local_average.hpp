@@ -58,7 +58,7 @@ class LocalAverage {
   bool evaluate(const double* place, std::span<const double> gains, std::vector<double>& into);
   void choose_pieces(const Windows& windows);
   // Sets `values_` and `errors_`.
-  void complete(const double* place, Index j);
+  void complete(const double* place, const Box& places, Index number);
   // `number` is the place's, among those of the part.
   void give(Index number, LocalPart& part) const;
   bool follows_pulsation() const;

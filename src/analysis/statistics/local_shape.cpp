@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "case/ambient.hpp"
 #include "case/drives.hpp"
 #include "case/scales.hpp"
 #include "case/terms/forces.hpp"
@@ -58,7 +59,9 @@ LocalShape::LocalShape(const Case& settings, Index number, bool is_recent)
       products(std::ssize(kProductsOfFlow) + kProductsOfScalar * std::ssize(settings.scalars)),
       powers(wanted.phases > 1 ? kTermsOfParabola : 1),
       tones(is_recent && mixes_phases(settings) && affords_tones(wanted) ? kTonesOfPulsation : 1),
-      has_level(is_recent ? levels_to_sum(settings, wanted) : std::array<bool, kMostScalars>{}),
+      has_level(is_recent && !is_ambient_given(settings)
+                    ? levels_to_sum(ambient_of(settings), wanted)
+                    : std::array<bool, kMostScalars>{}),
       slots(wanted.keeps_x && wanted.keeps_z ? kSlotsOfVolume : kSlots) {}
 
 bool LocalShape::mixes_phases(const Case& settings) const {

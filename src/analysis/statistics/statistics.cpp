@@ -75,22 +75,22 @@ Regime regime_of(const Case& settings, const Convergence& span) {
 
 }  // namespace
 
-Statistics::Statistics(const Case& settings, Windows windows, ArraySource& arrays,
+Statistics::Statistics(const Case& whole_case, Windows windows, ArraySource& arrays,
                        const TimeSpan& span, Spoilt spoilt)
-    : settings_(settings),
+    : ambient_(whole_case),
       spoilt_(spoilt),
       stored_(std::move(windows)),
-      swing_(settings),
+      swing_(settings_),
       bulk_velocity_error_(kUnknown) {
   const auto sums_of = [&](Statistic statistic) {
     sums_(statistic) = read(kind_of(statistic), {0, stored_.count()}, arrays);
     return sums_(statistic).view();
   };
   convergence_ = judge(
-      settings, stored_, sums_of, [](std::span<double>) {}, span);
-  regime_ = regime_of(settings, convergence_);
-  symmetry_ = symmetry_of(settings, total().first_time, total().last_time);
-  if (stored_.are_locked_to_walls(settings, convergence_.windows, costly_period(settings)))
+      whole_case, stored_, sums_of, [](std::span<double>) {}, span);
+  regime_ = regime_of(settings_, convergence_);
+  symmetry_ = symmetry_of(settings_, total().first_time, total().last_time);
+  if (stored_.are_locked_to_walls(settings_, convergence_.windows, costly_period(settings_)))
     forget_evenly_spaced_costly_samples();
   for (const StatisticKind& kind : kStatisticKinds)
     if (!kind.bulky && sums_(kind.statistic()).sums.empty())
@@ -103,9 +103,9 @@ Statistics::Statistics(const Case& settings, Windows windows, ArraySource& array
 
   Averages whole = average(convergence_.estimator.gains());
   regime_.flows_past_walls =
-      flows_past_walls(whole, with_walls_shifted(settings, whole.wall_shifts));
+      flows_past_walls(whole, with_walls_shifted(settings_, whole.wall_shifts));
   whole.regime = regime_;
-  quantities_ = quantities_of(whole, with_wind_of(total(), settings));
+  quantities_ = quantities_of(whole, with_wind_of(total(), settings_));
   for (Quantity& quantity : quantities_) {
     quantity.errors.assign(quantity.values.size(), kUnknown);
     if (places_.empty()) quantity.values = quantity.errors;

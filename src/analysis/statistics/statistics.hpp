@@ -5,6 +5,7 @@
 
 #include "analysis/statistics/convergence.hpp"
 #include "analysis/statistics/profiles.hpp"
+#include "case/ambient.hpp"
 
 namespace millrace::inline analysis {
 
@@ -14,14 +15,15 @@ class Statistics {
   enum class Spoilt { withheld, kept };
 
   // Without `span.from` or the case's start time, it leaves out the transient.
-  Statistics(const Case& settings, Windows windows, ArraySource& arrays, const TimeSpan& span = {},
-             Spoilt spoilt = Spoilt::withheld);
+  Statistics(const Case& whole_case, Windows windows, ArraySource& arrays,
+             const TimeSpan& span = {}, Spoilt spoilt = Spoilt::withheld);
 
   // Adds the bulky quantities, which take far more reading. They cover whole slots of windows.
   void add_bulky(ArraySource& arrays);
 
   void count_in(std::span<const Shortfall> of_averages) { convergence_.count_in(of_averages); }
 
+  const Case& settings() const { return settings_; }  // of the ambient flow, which they describe
   const Convergence& convergence() const { return convergence_; }
   const Window& total() const { return convergence_.total; }
   const Symmetry& symmetry() const { return symmetry_; }
@@ -70,7 +72,8 @@ class Statistics {
   double wall_unit(Dimension dimension, const std::vector<Quantity>& quantities,
                    double friction) const;
 
-  const Case& settings_;
+  Ambient ambient_;
+  const Case& settings_ = ambient_.settings();
   Spoilt spoilt_;
   Windows stored_;
   Swing swing_;

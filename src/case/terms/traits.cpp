@@ -1,6 +1,7 @@
 #include "case/terms/traits.hpp"
 
 #include "base/each_kind.hpp"
+#include "case/fringe.hpp"
 #include "case/terms/terms.hpp"
 #include "case/walls/conditions.hpp"
 
@@ -14,6 +15,7 @@ void for_each_acting(const Case& settings, const auto& body) {
   for_each_kind<Term>(if_acts);
   for_each_kind<WallCondition>(if_acts);
   if_acts.template operator()<Drives>();
+  if_acts.template operator()<Fringe>();
 }
 
 }  // namespace

@@ -208,7 +208,7 @@ void write_statistics(const JobResults& job, const Statistics& statistics, TwoPa
   file.label_with({});  // a statistic is labelled by its whole path and its dimension
   add_attributes(file, statistics);
 
-  const Table table{statistics, job.settings(), false, passes};
+  const Table table{statistics, statistics.settings(), false, passes};
   add_table(file, table);
   if (statistics.total().samples > 0) add_windows(file, table);
   write_csv(table, {Abscissa::y}, "", folder / "statistics.csv");
@@ -219,7 +219,7 @@ void write_statistics(const JobResults& job, const Statistics& statistics, TwoPa
   const Path whole = folder / "statistics_wall_units.csv",
              folded = folder / "statistics_folded.csv";
   if (statistics.has_wall_units()) {
-    const Table wall_table{statistics, job.settings(), true, passes};
+    const Table wall_table{statistics, statistics.settings(), true, passes};
     add_table(file, wall_table);
     write_csv(wall_table, {Abscissa::y}, "", whole);
     write_csv(wall_table, {Abscissa::lower_y}, "folded/", folded);

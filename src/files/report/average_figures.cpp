@@ -74,7 +74,7 @@ void AverageFigures::take(const LocalPart& part) {
 void AverageFigures::add_to(Json& figures) const {
   if (!profiles_.empty())
     add_profiles(figures);
-  else if (std::ranges::all_of(pixels_, [](double u) { return std::isfinite(u); }))
+  else if (std::ranges::any_of(pixels_, [](double u) { return std::isfinite(u); }))
     add_picture(figures);
 }
 

@@ -128,7 +128,8 @@ std::string note_on(const Statistics* statistics, const Case& settings) {
       "{} The average covers t = {:.5g} to {:.5g}, or {:.3g} eddy turnovers{}.{} {} {}",
       convergence.verdict, convergence.total.first_time, convergence.total.last_time,
       convergence.turnovers, convergence.transient_end ? ", and leaves out the transient" : "",
-      about_walls(*statistics, settings), about_heights(*statistics, settings),
+      about_walls(*statistics, statistics->settings()),
+      about_heights(*statistics, statistics->settings()),
       convergence.batches() == 0
           ? "It is too short for error bands."
           : fmt::format("Bands are two standard errors, from {} batches.", convergence.batches()));
@@ -140,7 +141,7 @@ FlowFigures figures_of(const Case& settings, const StoredDataset* field,
   if (statistics != nullptr && statistics->total().samples > 0) {
     flow.average = guide("average", {statistics->total().first_time, statistics->total().last_time},
                          {statistics->re_tau(), statistics->re_tau()});
-    add_profiles(*statistics, settings, flow.others);
+    add_profiles(*statistics, statistics->settings(), flow.others);
   }
   if (field == nullptr) return flow;
   flow.side_view = side_view(*field, settings);

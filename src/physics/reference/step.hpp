@@ -4,6 +4,7 @@
 #pragma once
 
 #include "physics/band.hpp"
+#include "physics/reference/fringe.hpp"
 #include "physics/reference/turbines.hpp"
 #include "physics/reference/whole_grid.hpp"
 
@@ -22,12 +23,14 @@ struct ReferenceFlow {
   double time = 0;
   std::vector<WholeField> scalars;
   std::vector<terms::Reading> discs;  // the velocity through each turbine
+  std::vector<WholeField> predicted;  // the fields after the last step's stages
 };
 
 // Gives the phi with W (d2/dx2 + d2/dz2) phi + d2/dy2 phi = r.
 using PoissonSolve = std::function<WholeField(const WholeField& r)>;
 
 void reference_step(const Case& settings, const Band& band, double h, double long_share,
-                    const PoissonSolve& solve, ReferenceFlow& flow);
+                    const PoissonSolve& solve, ReferenceFlow& flow,
+                    const ReferenceInflow* inflow = nullptr);
 
 }  // namespace millrace::inline physics

@@ -5,8 +5,13 @@ namespace millrace {
 namespace {
 
 TEST_P(EachMethod, AStepAllocatesNothing) {
-  for (const Case& settings :
-       {channel({4, 2, 20, 18, tanh_faces(36, 3)}, 1e-3), every_flow_at_once()}) {
+  std::vector cases{channel({4, 2, 20, 18, tanh_faces(36, 3)}, 1e-3), every_flow_at_once()};
+  for (const char* kind : {"precursor", "mean"})
+    if (GetParam().scheme != Scheme::rk3)
+      cases.push_back(
+          case_of("size = [4, 2, 2]\ncells = [20, 12, 18]",
+                  fmt::format("[flow]\nre_bulk = 1000\n[inflow]\nkind = '{}'\nx = [1, 3]", kind)));
+  for (const Case& settings : cases) {
     const Layout layout =
         Layout::even(settings.grid, 4, 2, PressureMethod::surface, GetParam().scheme);
     run_in_process(layout, 1, [&](Team& team) {

@@ -1,10 +1,14 @@
 #include <random>
 
+#include "case/ambient.hpp"
+#include "case/fringe.hpp"
 #include "case/phases.hpp"
 #include "case/step_size.hpp"
 #include "case/terms/terms.hpp"
 #include "physics/fields.hpp"
 #include "physics/reference/step.hpp"
+#include "physics/scalar_starts.hpp"
+#include "physics/starts.hpp"
 #include "pressure/pressure_solver.hpp"
 #include "stepping/harness.hpp"
 #include "stepping/history.hpp"
@@ -12,22 +16,24 @@
 namespace millrace {
 namespace {
 
-Arrays after_reference_steps(const Case& settings, Outcome& start, const std::vector<double>& sizes,
-                             double long_share) {
-  const auto& saved = start.arrays.values();
+// Its arrays' names begin with `prefix`, and its single numbers are these.
+ReferenceFlow saved_flow(const Case& settings, Outcome& start, const std::string& prefix,
+                         ByteView numbers) {
+  const auto saved = [&](const std::string& name) {
+    return start.arrays.values().at(prefix + name);
+  };
   std::vector<terms::Reading> discs(terms::Turbines::of(settings).size());
   const auto of_discs = writable_bytes_of(std::span(discs));
-  const ByteView numbers = start.scalars;
   std::ranges::copy(numbers.last(of_discs.size()), of_discs.begin());
   const History past = decode_history(numbers.first(numbers.size() - of_discs.size())).history;
   const Box cells = settings.grid.cells();
-  const auto without_profile = [&](std::string_view name) {
+  const auto without_profile = [&](const std::string& name) {
     WholeField field(cells.size());
     std::vector<double> profile(cells.y.size());
-    start.arrays.read_split(name, View::packed(field.data(), cells), profile);
+    start.arrays.read_split(prefix + name, View::packed(field.data(), cells), profile);
     return field;
   };
-  ReferenceFlow flow{{saved.at("u"), saved.at("v"), saved.at("w")},
+  ReferenceFlow flow{{saved("u"), saved("v"), saved("w")},
                      without_profile("p"),
                      without_profile("p_before"),
                      past.force,
@@ -37,7 +43,20 @@ Arrays after_reference_steps(const Case& settings, Outcome& start, const std::ve
                      past.time};
   flow.discs = discs;
   for (const ScalarSettings& scalar : settings.scalars)
-    flow.scalars.push_back(saved.at(scalar.array_name()));
+    flow.scalars.push_back(saved(scalar.array_name()));
+  return flow;
+}
+
+std::vector<WholeField> fields_of(const ReferenceFlow& flow) {
+  std::vector<WholeField> fields(flow.velocity.begin(), flow.velocity.end());
+  fields.insert(fields.end(), flow.scalars.begin(), flow.scalars.end());
+  return fields;
+}
+
+Arrays take_reference_steps(const Case& settings, ReferenceFlow& flow,
+                            const std::vector<double>& sizes, double long_share,
+                            const ReferenceInflow* inflow = nullptr) {
+  const Box cells = settings.grid.cells();
   const Band band(settings, StepSize(settings).longest());
   const Layout layout = Layout::even(settings.grid, 1, 1, PressureMethod::transpose4, Scheme::rk3);
   run_in_process(layout, 1, [&](Team& team) {
@@ -48,15 +67,54 @@ Arrays after_reference_steps(const Case& settings, Outcome& start, const std::ve
       copy_overlap(solver->field(), View::packed(r.data(), cells));
       return r;
     };
-    for (const double size : sizes) reference_step(settings, band, size, long_share, solve, flow);
+    for (const double size : sizes)
+      reference_step(settings, band, size, long_share, solve, flow, inflow);
   });
   Arrays arrays(settings.grid);
   const std::vector<FieldKind> kinds = advanced_fields(settings);
-  for (std::size_t n = 0; n < kinds.size(); ++n) {
-    const WholeField& field = n < kComponents ? flow.velocity[n] : flow.scalars[n - kComponents];
-    copy_overlap(ConstView::packed(field.data(), cells), arrays[kinds[n].name]);
-  }
+  for (std::size_t n = 0; const WholeField& field : fields_of(flow))
+    copy_overlap(ConstView::packed(field.data(), cells), arrays[kinds[n++].name]);
   return arrays;
+}
+
+Arrays after_reference_steps(const Case& settings, Outcome& start, const std::vector<double>& sizes,
+                             double long_share) {
+  ReferenceFlow flow = saved_flow(settings, start, "", start.scalars);
+  return take_reference_steps(settings, flow, sizes, long_share);
+}
+
+Arrays after_reference_step_with_fringe(const Case& settings, Outcome& start, double size) {
+  const Case ambient = ambient_of(settings);
+  const auto long_share = [&](ByteView numbers) {
+    return decode_history(numbers).history.long_share(size);
+  };
+  ByteView numbers = start.scalars;
+  ReferenceInflow inflow;
+  if (is_ambient_given(settings)) {
+    const reference::WholeGrid whole(ambient);
+    const std::vector<InPlane> profile = start_profile(ambient);
+    for (int c = 0; c < kComponents + std::ssize(settings.scalars); ++c) {
+      WholeField& field = inflow.before.emplace_back(whole.field([&](reference::Cell cell) {
+        const auto [u, w] = profile[cell[kV]];
+        return c == kU ? u - settings.flow.frame_velocity : c == kW ? w : 0;
+      }));
+      if (c >= kComponents)
+        fill_scalar(ambient, c - kComponents, View::packed(field.data(), settings.grid.cells()));
+    }
+    inflow.predicted = inflow.after = inflow.before;
+  } else {
+    std::uint64_t bytes = 0;
+    std::ranges::copy(numbers.last(sizeof bytes), writable_bytes_of(std::span(&bytes, 1)).begin());
+    const ByteView own = numbers.last(bytes + sizeof bytes).first(bytes);
+    numbers = numbers.first(numbers.size() - bytes - sizeof bytes);
+    ReferenceFlow precursor = saved_flow(ambient, start, "precursor_", own);
+    inflow.before = fields_of(precursor);
+    take_reference_steps(ambient, precursor, {size}, long_share(own));
+    inflow.predicted = precursor.predicted;
+    inflow.after = fields_of(precursor);
+  }
+  ReferenceFlow flow = saved_flow(settings, start, "", numbers);
+  return take_reference_steps(settings, flow, {size}, long_share(numbers), &inflow);
 }
 
 void change_drives(Case& settings) {
@@ -146,6 +204,14 @@ void add_features(int trial, Case& settings) {
   }
 }
 
+Arrays noisy_rolls(const Grid& grid) {
+  return sample(grid, [&](int component, double x, double y, double z) {
+    const double noise = 1e-3 * std::sin(1e3 * (x * x + y + z * z + component));
+    return (1 - y * y) * ((component == kU ? 1.5 : 0) + noise +
+                          (component == kV ? 0.5 * std::sin(x + 1) * std::sin(z) : 0));
+  });
+}
+
 // The cases range from no implicit term at all, to a band and an excess that fill the channel.
 TEST(FusedStep, AgreesWithThePlainReference) {
   std::mt19937 random(3);
@@ -164,11 +230,7 @@ TEST(FusedStep, AgreesWithThePlainReference) {
     if (trial % 3 == 0) settings = driven_by_gradient(settings, 0.01);
     if (trial >= 24) (trial < 44 ? add_features : add_ground)(trial, settings);
     settings.time.dt = 0.2;
-    Arrays rolls = sample(settings.grid, [&](int component, double x, double y, double z) {
-      const double noise = 1e-3 * std::sin(1e3 * (x * x + y + z * z + component));
-      return (1 - y * y) * ((component == kU ? 1.5 : 0) + noise +
-                            (component == kV ? 0.5 * std::sin(x + 1) * std::sin(z) : 0));
-    });
+    Arrays rolls = noisy_rolls(settings.grid);
     Outcome start = simulate(
         settings,
         {.scheme = Scheme::rk3_one_solve, .steps = 2, .velocity = &rolls, .sizes = {0.02, 0.03}});
@@ -192,6 +254,39 @@ TEST(FusedStep, AgreesWithThePlainReference) {
         largest_cfl_in_y(settings.grid, fused.arrays, 0.2) > 1.5 * kExplicitCflInY ? 1 : 0;
   }
   EXPECT_GT(with_excess, 5);
+}
+
+TEST(FusedStep, AgreesWithThePlainReferenceInAFringe) {
+  for (int trial = 0; trial < 14; ++trial) {
+    const Index nx = 17 + 3 * trial, nz = 9 + trial % 4 * 3;
+    Case settings =
+        channel({0.5 * nx, 0.4 * nz, nx, nz, tanh_faces(7 + trial % 5, 0.5 * (trial % 6))}, 1e-2,
+                0.3 * (trial % 4));
+    if (trial % 3 == 0) settings = driven_by_gradient(settings, 0.01);
+    add_features(trial, settings);
+    if (trial % 6 != 5) add_maps(settings);
+    const double from = 0.04 * trial * settings.grid.lx;
+    Fringe::Settings fringe{Fringe::Kind::precursor, Fringe::Span{from, from + 4.1}};
+    if (trial % 8 < 3 && trial % 4 > 0) fringe.kind = Fringe::Kind::mean;
+    if (trial % 3 < 2) fringe.z = {0.3 * (trial % 2), 2.3};
+    if (trial % 5 > 1) fringe.scalars["b"] = 0.4;
+    settings.own.edit<Fringe::Settings>() = fringe;
+    settings.time.dt = 0.2;
+    Arrays rolls = noisy_rolls(settings.grid);
+    Outcome start = simulate(settings, {.scheme = Scheme::rk3_one_solve,
+                                        .steps = 3,
+                                        .velocity = &rolls,
+                                        .sizes = {0.02, 0.03, 0.1}});
+    const Outcome fused = simulate(settings, {.scheme = Scheme::rk3_one_solve,
+                                              .in_x = 1 + trial % 2,
+                                              .in_z = 1 + trial / 2 % 2,
+                                              .threads = 1 + trial % 3,
+                                              .saved = &start,
+                                              .sizes = {0.15}});
+    EXPECT_LT(distance(fused.arrays, after_reference_step_with_fringe(settings, start, 0.15)),
+              1e-12)
+        << trial;
+  }
 }
 
 }  // namespace

@@ -42,6 +42,16 @@ std::string Draft::place(double x, double y, double z) const {
   return fmt::format("[{}, {}, {}]", 2 * height * x, height * y - 1, height * z);
 }
 
+std::string Draft::span_in_x(double from, double to) const {
+  const double move = !variation_.is_image ? 0 : from < 0.5 ? 0.5 : -0.5;
+  return fmt::format("[{}, {}]", 2 * height * (from + move), 2 * height * (to + move));
+}
+
+std::string Draft::span_in_z(double from, double to) const {
+  if (variation_.is_image) std::tie(from, to) = std::pair(1 - to, 1 - from);
+  return fmt::format("[{}, {}]", height * from, height * to);
+}
+
 std::string Draft::steady(double value) const {
   return variation_.is_ramped ? fmt::format("[[0, 0], [{}, {}]]", kEndOfRamp, value)
                               : fmt::format("{}", value);

@@ -49,6 +49,8 @@ class Draft {
   double height = 2;
   // From shares of the box.
   std::string place(double x, double y, double z) const;
+  std::string span_in_x(double from, double to) const;  // within one half of the box
+  std::string span_in_z(double from, double to) const;
   // A value that may be a timetable. In a ramped case it rises from 0.
   std::string steady(double value) const;
   std::string steady(double u, double w) const;

@@ -4,17 +4,18 @@
 #include <numbers>
 
 #include "analysis/laws/draft.hpp"
+#include "case/fringe.hpp"
 #include "case/terms/terms.hpp"
 #include "case/walls/conditions.hpp"
 
 namespace millrace::laws {
 
 template <class... Terms, class... Conditions>
-std::variant<Drives, Terms..., Conditions...> all_of(const std::variant<Terms...>&,
-                                                     const std::variant<Conditions...>&);
+std::variant<Drives, Fringe, Terms..., Conditions...> all_of(const std::variant<Terms...>&,
+                                                             const std::variant<Conditions...>&);
 using Kinds = decltype(all_of(std::declval<terms::Term>(), std::declval<WallCondition>()));
 
-// The term, the condition or the drives that a feature makes act.
+// The term, the condition, the drives or the fringe that a feature makes act.
 struct Kind {
   std::size_t number;
   bool (*acts)(const Case&);
@@ -102,6 +103,18 @@ inline constexpr std::array kFeatures = std::to_array<Feature>({
        d.add("scalars", "name = 'smoke', bottom_flux = 0.1, initial = 0.5");
        d.add("forces", "path = {}, factor = 6, scalar = 'smoke'", d.hill("decay", 1));
      }},
+    {"precursor", kOf<Fringe>, [](Draft& d) {
+       d.set("inflow.kind", "'precursor'");
+       d.set("inflow.x", "{}", d.span_in_x(0.5, 1));
+     }, kAllOrNothing},
+    {"profile", kOf<Fringe>, [](Draft& d) {
+       d.set("inflow.kind", "'mean'");
+       d.set("inflow.x", "{}", d.span_in_x(0.5, 1));
+       d.set("inflow.z", "{}", d.span_in_z(0.08, 0.77));
+       d.set("inflow.profile", "'laminar'");
+       // So that the profile under a gradient is about as fast as the start.
+       d.set("flow.viscosity", "{}", 0.04 * d.height * d.height);
+     }, kAllOrNothing},
     {"turbine", kOf<terms::Turbines>, [](Draft& d) {
        d.add("turbines", "position = {}, diameter = {}, thrust_coefficient = {}, yaw = {}",
              d.place(0.25, 0.6, 0.4), 0.55 * d.height, 1.33 * d.strength, 15 * d.side());

@@ -6,6 +6,7 @@
 
 #include "analysis/laws/features.hpp"
 #include "analysis/laws/trial.hpp"
+#include "case/ambient.hpp"
 #include "case/conversion.hpp"
 
 namespace millrace::laws {
@@ -144,8 +145,8 @@ class Subject {
       sums.resize(values.size());
       for (std::size_t n = 0; n < sums.size(); ++n) sums[n] += values[n] / kSamples;
     };
-    for (const auto& [step, save] : saves)
-      for (const auto& [path, field] : fields_of(settings, save)) {
+    const auto add_fields = [&](const MemorySave& save, std::string_view prefix) {
+      for (const auto& [path, field] : fields_of(settings, save, prefix)) {
         const std::string name = path.substr(path.find('/') + 1);
         std::vector<double> centred = field, means(kNy);
         const std::vector<double> ahead =
@@ -156,10 +157,19 @@ class Subject {
           means[n / (kNx * kNz)] += (centred[n] /= 2) / (kNx * kNz);
         }
         const std::string mean = name.size() == 1 ? name + "_mean" : "scalars/" + name + "/mean";
-        add("planes/" + (name == "w" ? "moments/" + mean : mean), means);
-        add("average/" + mean,
-            shifted(centred, settings.flow.frame_velocity * save.field.time / settings.grid.dx()));
+        if (prefix.empty() != has_ambient(settings))
+          add("planes/" + (name == "w" ? "moments/" + mean : mean), means);
+        std::vector<double> in_place =
+            shifted(centred, settings.flow.frame_velocity * save.field.time / settings.grid.dx());
+        for (Index n = 0; n < std::ssize(field); ++n)
+          if (is_artificial(settings, n / kNx % kNz, n % kNx)) in_place[n] = NAN;
+        if (prefix.empty()) add("average/" + mean, in_place);
       }
+    };
+    for (const auto& [step, save] : saves) {
+      add_fields(save, "");
+      if (flows_stepped(settings) > 1) add_fields(save, "precursor_");
+    }
     const Figures found = figures_of(settings, saves.at(kSamples));
     for (const auto& [name, values] : without(plain, {"planes/v_mean", "planes/p_mean"}))
       EXPECT_TRUE(found.contains(name)) << name;
@@ -229,8 +239,10 @@ void a_steady_flow_has_no_variance(const Settled& flow) {
     const std::vector<double>& mean = flow.figures.at("average/" + name + "_mean");
     double spread = 0;
     for (auto plane = mean.begin(); plane != mean.end(); plane += kNx * kNz) {
-      const auto [least, most] = std::minmax_element(plane, plane + kNx * kNz);
-      spread = std::max(spread, *most - *least);
+      const auto fold = [&](double (*pick)(double, double)) {  // which passes over a NaN
+        return std::accumulate(plane, plane + kNx * kNz, *plane, pick);
+      };
+      spread = std::max(spread, fold(std::fmax) - fold(std::fmin));
     }
     const double rms = std::sqrt(largest(flow.figures.at(fmt::format("average/{0}{0}", name))));
     EXPECT_LT(rms, 0.01 * (spread + 0.01)) << "A steady flow has a variance of " << name;
@@ -303,7 +315,8 @@ TEST_P(Laws, HoldOrTheCaseIsRefused) {
   if (std::ranges::any_of(features, is_unsteady)) return;
   const Settled settled(draft_of(features), is_alone);
   a_steady_flow_has_no_variance(settled);
-  a_ramp_leaves_no_trace(settled, {draft_of(features, {.is_ramped = true}), is_alone});
+  if (!is_ambient_given(settled.settings))  // which refuses a ramp
+    a_ramp_leaves_no_trace(settled, {draft_of(features, {.is_ramped = true}), is_alone});
   the_traits_are_true(settled);
   if (!is_alone) return;
   EXPECT_THAT(settled.verdict, testing::StartsWith("Converged"));
@@ -322,7 +335,10 @@ TEST(Features, EachActsAndOnlyTheseAreRefused) {
   EXPECT_THAT(refused,
               testing::ElementsAre("wind_and_pulse", "ground_and_slide", "ground_and_swing",
                                    "ground_and_wave", "ground_and_canopy", "ground_and_heat",
-                                   "ground_and_fumes", "ground_and_dye", "ground_and_smoke"));
+                                   "ground_and_fumes", "ground_and_dye", "ground_and_smoke",
+                                   "ground_and_precursor", "ground_and_profile",
+                                   "pulse_and_profile", "gust_and_profile", "swing_and_profile",
+                                   "wave_and_profile", "profile_and_turbine"));
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "analysis/regrid.hpp"
 #include "analysis/variables.hpp"
 #include "stepping/history.hpp"
+#include "stepping/prefixed.hpp"
 
 namespace millrace::laws {
 namespace {
@@ -100,27 +101,28 @@ MemorySave branch_of(const Case& parent, const MemorySave& save, Case& child, In
                          [&] { return decode_history(save.simulation).history.bulk_velocity; });
   inherit(conversion.inherited, child);
   ObservedRun run = run_of({.steps = steps});
-  run.start = [&](Simulation& simulation) {
-    Converted converted(
-        *save.arrays, field.grid, child.grid, field.frame_velocity, conversion, [&] {
-          std::vector<InPlane> means(kNy);
-          save.arrays->read("plane_means",
-                            View::packed(means.front().data(), {{0, kNy}, {0, 1}, {0, 2}}));
-          return means;
-        });
-    simulation.start_from(*regridded({.grid = converted.grid()}, converted, child), holds_all);
+  const auto give = [&](const Simulation::TakeField& take, std::string_view prefix) {
+    Prefixed arrays(*save.arrays, prefix);
+    Converted converted(arrays, field.grid, child.grid, field.frame_velocity, conversion, [&] {
+      std::vector<InPlane> means(kNy);
+      arrays.read("plane_means", View::packed(means.front().data(), {{0, kNy}, {0, 1}, {0, 2}}));
+      return means;
+    });
+    take(*regridded({.grid = converted.grid()}, converted, child), holds_all);
   };
+  run.start = [&](Simulation& simulation) { simulation.start_from(give); };
   return last_save(child, run);
 }
 
-Figures fields_of(const Case& settings, const MemorySave& save) {
+Figures fields_of(const Case& settings, const MemorySave& save, std::string_view prefix) {
   Figures fields;
+  Prefixed arrays(*save.arrays, prefix);
   for (const Variable variable : variables_of(settings))
     fields["field/" + name_of(variable, settings)] =
-        Values(*save.arrays, array_of(variable, settings), kCells).all;
+        Values(arrays, array_of(variable, settings), kCells).all;
   for (double& u : fields["field/u"]) u += settings.flow.frame_velocity;
   const ObservedSummary summary = ObservedSummary::decoded(save.observers);
-  const Values before(*save.arrays, "p_before", kCells);
+  const Values before(arrays, "p_before", kCells);
   for (auto older = before.all.begin(); double& p : fields["field/p"])
     p += summary.p_weight * (p - *older++) - summary.mean_pressure;
   return fields;

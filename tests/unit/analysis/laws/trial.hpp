@@ -29,8 +29,8 @@ std::map<Index, MemorySave> saves_of(const Case& settings, const Trial& trial);
 // As a job that names the parent's save as its start.
 MemorySave branch_of(const Case& parent, const MemorySave& save, Case& child, Index steps);
 
-// On the moving grid.
-Figures fields_of(const Case& settings, const MemorySave& save);
+// On the moving grid. With a prefix they are another flow's, whose p has a wrong weight and mean.
+Figures fields_of(const Case& settings, const MemorySave& save, std::string_view prefix = "");
 // Those, and the statistics.
 Figures figures_of(const Case& settings, const MemorySave& save);
 // Its first sentence.

@@ -1,0 +1,104 @@
+"""A flow that enters the box through a fringe, from a precursor or with a given profile."""
+
+import json
+
+import numpy as np
+import pytest
+
+from cluster import figures_in, millrace, read_rows, read_summary
+from test_packs import extend, results, unpack
+
+CHANNEL = {"grid": {"size": [9.0, 1.0, 2.4], "cells": [48, 20, 24], "stretch": 1.0},
+           "walls": {"top": "free-slip"}, "flow": {"re_bulk": 2000}}
+FARM = {**CHANNEL, "inflow": {"kind": "precursor", "x": [6.0, 9.0]},
+        "turbines": [{"position": [2.0, -0.5, 1.2], "diameter": 0.8, "thrust_coefficient": 2.0}],
+        "scalars": [{"name": "smoke", "bottom_flux": 0.001, "inflow": 0.0}]}
+AVERAGED = {"start_time": 0.0, "every_steps": 3, "averages": [{"keep": ["x", "z"]}]}
+
+
+def test_a_precursor_keeps_its_bits_through_a_takeover_a_crash_and_a_pack(
+        start_cluster, case, tmp_path):
+    file = case(**FARM, statistics=AVERAGED, time={"steps": 10**6}, solver={"precision": "mixed"},
+                resources={"layout": [2, 1]}, checkpoint={"every_steps": 50})
+    cluster = start_cluster(workers=4)
+    job = cluster.submit(file)
+    status = cluster.wait_for(job, lambda now: now["saved_step"] > 0)
+    leaving = status["nodes"][0]
+    cluster.command("drain", leaving)
+    status = cluster.wait_for(job, lambda now: now["nodes"] and leaving not in now["nodes"])
+    assert status["attempt"] == 1
+    cluster.command("drain", leaving, "--undo")
+    cluster.kill(*cluster.nodes(name=status["nodes"][1]))
+    status = cluster.wait_for(job, lambda now: now["attempt"] > 1)
+    twin = cluster.finish_with_a_twin(job, file, status["step"])
+
+    cluster.command("pack", job, "--out", tmp_path / "pack")
+    moved = unpack(cluster, tmp_path / "pack")
+    steps = cluster.status(moved)["saved_step"] + 10
+    for each in moved, twin:
+        extend(cluster, each, steps)
+    ours, theirs = (results(cluster, each, tmp_path / each) for each in (moved, twin))
+    for name in "diagnostics.csv", "statistics.csv":
+        assert ours[name] == theirs[name]
+
+
+def test_a_branch_on_another_grid_takes_each_flow_from_its_own(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=2)
+    parent = cluster.submit(case(**FARM, time={"end_time": 8.0}, resources={"layout": [2, 1]}))
+    cluster.wait_for(parent)
+    before = read_rows(cluster.export(parent, tmp_path / "parent"))[-1]
+    assert float(before["turbulent_energy"]) > 1.13 * float(before["inflow_turbulent_energy"])
+
+    finer = {**FARM, "grid": {**FARM["grid"], "cells": [72, 30, 36]}}  # which smooths both a little
+    periodic = {**FARM, "inflow": {}, "scalars": []}
+    for number, (tables, limit) in enumerate([(FARM, 0.005), (finer, 0.06), (periodic, 0.005)]):
+        child = cluster.submit(case(**tables, time={"steps": 1}, resources={"layout": [1, 2]},
+                                    initial={"kind": "job", "job": int(parent)}))
+        cluster.wait_for(child)
+        after = read_rows(cluster.export(child, tmp_path / f"child-{number}"))[0]
+        for name in "turbulent_energy", "inflow_turbulent_energy", "smoke_mean":
+            if name in after:
+                assert float(after[name]) == pytest.approx(float(before[name]), rel=limit), name
+
+
+def test_the_planes_statistics_are_the_inflows_and_averages_leave_the_fringe_out(
+        case, tmp_path, package):
+    common = {"time": {"steps": 60, "dt": 0.04}, "statistics": {**AVERAGED, "every_steps": 1}}
+    millrace("run", case(**FARM, **common), "--out", tmp_path / "farm")
+    millrace("run", case(**CHANNEL, **common), "--out", tmp_path / "empty")
+    farm, empty = (package.Results(tmp_path / name) for name in ("farm", "empty"))
+    for name in "u_mean", "uu", "uv":
+        assert np.array_equal(farm.statistics()[name], empty.statistics()[name])
+    ours, theirs = (read_summary(tmp_path / name)["statistics"] for name in ("farm", "empty"))
+    assert ours["re_tau"] == theirs["re_tau"]
+    assert "it takes in the start" in ours["verdict"] and "the inflow's" in ours["verdict"]
+
+    u = farm.averages().u_mean
+    assert np.array_equal(u.isnull().all(["y", "z"]), u.x > 6)
+    assert u.sel(x=slice(0, 6)).notnull().all()
+    hub = u.sel(y=-0.5, z=1.2, method="nearest")
+    assert hub.sel(x=2.5, method="nearest") < 0.8 * hub[0]
+    assert any("Average 1" in title for title in figures_in(tmp_path / "farm/report.html"))
+
+
+def test_a_steady_wake_in_a_given_profile_converges_without_its_start(case, tmp_path):
+    file = case(**{**FARM, "flow": {"viscosity": 0.02, "bulk_velocity": 1.0},
+                   "inflow": {"kind": "mean", "x": [6.0, 9.0], "profile": "turbulent"}},
+                statistics={"averages": [{"keep": ["x"]}]}, solver={"precision": "mixed"},
+                time={"end_time": 400.0, "until_converged": 0.005})
+    millrace("run", file, "--out", tmp_path / "out")
+    summary = read_summary(tmp_path / "out")
+    assert summary["statistics"]["verdict"].startswith("Converged.")
+    assert 27 <= summary["statistics"]["first_time"] < summary["time"] < 400
+    smoke = [float(row["smoke_mean"]) for row in read_rows(tmp_path / "out")]
+    assert smoke[-1] == pytest.approx(smoke[len(smoke) // 2], rel=0.01)
+
+
+def test_plan_counts_the_precursor(case):
+    grid = {"size": [9.0, 1.0, 2.4], "cells": [1024, 128, 512], "stretch": 1.0}
+    plans = [json.loads(millrace("plan", case(**{**CHANNEL, "grid": grid, "inflow": inflow},
+                                              resources={"workers": 4}), "--json").stdout)
+             for inflow in ({}, FARM["inflow"], {**FARM["inflow"], "kind": "mean"})]
+    for name in "memory_bytes", "disk_bytes", "seconds_per_step":
+        plain, precursor, mean = (plan[name] for plan in plans)
+        assert 1.8 < precursor / plain < 2.2 and 1 <= mean / plain < 1.2, name
