@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "base/wrong_bits.hpp"
-#include "kernels/flow/plane_bits.hpp"
 
 namespace millrace::inline stepping {
 
@@ -53,15 +52,6 @@ void ArraySums<Real>::add_rims(Index j, const Box& within) {
   for (Index tile = 0; tile < std::ssize(rim_boxes_); ++tile)
     if (const BitSum<Real> more = read_rim(j, tile, within); more != 0)
       std::atomic_ref(rims_[place_of(j, tile)]).fetch_add(more, std::memory_order_relaxed);
-}
-
-template <class Real>
-std::optional<BitSum<Real>> ArraySums<Real>::read_tile(Index j, const Tile& tile) const {
-  const Rim& rim = rim_boxes_[tile.number];
-  const Box read{{}, {rim.front().z.begin, rim.back().z.end}, rim.front().x};
-  const FramedBits<Real> bits = framed_bits(view_, j, {{}, tile.z, tile.x}, read);
-  if (bits.frame != rims_[place_of(j, tile.number)]) return std::nullopt;
-  return bits.inner;
 }
 
 template <class Real>

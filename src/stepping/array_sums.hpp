@@ -7,9 +7,9 @@
 #pragma once
 
 #include <deque>
-#include <optional>
 
 #include "base/bit_sum.hpp"
+#include "kernels/flow/plane_bits.hpp"
 #include "physics/fields.hpp"
 #include "stepping/tiling.hpp"
 
@@ -40,8 +40,12 @@ class ArraySums {
 
   BitSum<Real> cells(Index j) const { return cells_[j + 1]; }
   BitSum<Real> all_cells() const;  // of all its planes
-  // The sum of a tile's cells as they are now, or nothing if its rim has changed.
-  std::optional<BitSum<Real>> read_tile(Index j, const Tile& tile) const;
+  BitSum<Real> rim(Index j, const Tile& tile) const { return rims_[place_of(j, tile.number)]; }
+  // A tile's cells and its rim.
+  Box read_by(const Tile& tile) const {
+    const Rim& sides = rim_boxes_[tile.number];
+    return {filled_.y, {sides.front().z.begin, sides.back().z.end}, sides.front().x};
+  }
   bool rims_hold(Index j) const;  // those of every tile
   [[noreturn]] void reject() const;
 

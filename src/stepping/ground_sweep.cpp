@@ -11,8 +11,8 @@ GroundSweep<Real>::GroundSweep(const SweepTables& tables)
       space_(planes_ > 0 ? kComponents * kSlotValues<Real> : 0) {}
 
 template <class Real>
-void GroundSweep<Real>::hold(int stage, Index j, const TermSheets<Real>& sheets, Real* next,
-                             Patch patch) {
+void GroundSweep<Real>::hold(int stage, Index j, const TermSheets<Real>& sheets, Sheet<Real> next,
+                             Patch patch, Ledger<Real>& ledger) {
   const StageTask& task = tables_.plan.stages[stage];
   const Horizontal mean = tables_.means[stage + 1].at(j);
   Holding holding{.ground = tables_.equations.ground.get(),
@@ -24,8 +24,8 @@ void GroundSweep<Real>::hold(int stage, Index j, const TermSheets<Real>& sheets,
   const std::array per_length{spacing.per_dx, spacing.per_gap, spacing.per_dz};
   for (int c = 0; c < kComponents && stage + 1 == std::ssize(tables_.plan.stages); ++c)
     holding.seepage[c] = seepage_time(tables_.band, task.stage, task.dt, c, j) * per_length[c];
-  diagonals_.values = scratch_sheet(space_.data(), patch.pitch).slots[0];
-  hold_to_ground(holding, sheets, next, diagonals_, patch);
+  diagonals_.values = space_.data() + kMargin;
+  hold_to_ground(holding, sheets, next, diagonals_, patch, ledger);
 }
 
 template class GroundSweep<double>;

@@ -13,8 +13,9 @@ class GroundSweep {
   explicit GroundSweep(const SweepTables& tables);
 
   bool reaches(Index j) const { return j < planes_; }
-  // For a plane that it reaches, after the stage's explicit part. `sheets` has the pressures.
-  void hold(int stage, Index j, const TermSheets<Real>& sheets, Real* next, Patch patch);
+  // For a plane that it reaches, after the stage's explicit part.
+  void hold(int stage, Index j, const TermSheets<Real>& sheets, Sheet<Real> next, Patch patch,
+            Ledger<Real>& ledger);
   // Null if it does not reach plane j. Else they are valid from that plane's `hold` to the next.
   const CellDiagonals<Real>* diagonals(Index j) const { return reaches(j) ? &diagonals_ : nullptr; }
 

@@ -7,27 +7,22 @@ void ImplicitSolve<Real>::eliminate(const ImplicitSystem<Real>& system,
                                     const Excess<Real>& excess) {
   const Index j = system.planes.end - 1;
   EliminatedPlane<Real> below;
-  if (j > system.planes.begin) below = {&system.rows[j - 1], planes_[j - 1].backs};
-  Plane& plane = planes_[j];
-  CellFlags own = excess.vectors | below.backs.vectors;
-  if (system.diagonals != nullptr) own = own | system.diagonals->vectors;
-  plane.begins_sheet = values_in(own) > std::ssize(room_);
-  if (plane.begins_sheet) room_ = pool_.take_space();
-  plane.backs.values = room_.data();
-  system.next.add_growth(j, eliminate_plane(plane_of(system, j), excess, below, plane.backs));
-  plane.values = values_in(plane.backs.vectors);
-  balance_ += bit_sum(plane.backs.values, plane.values);
-  room_ = room_.subspan(plane.values);
+  if (j > system.planes.begin) below = {&system.rows[j - 1], backs_[j - 1]};
+  const Sheet<Real> space = pool_.take();
+  backs_[j] = {&flags_[(j - system.planes.begin) * system.patch.rows.size()], space - kMargin};
+  eliminate_plane(plane_of(system, j), excess, below, backs_[j], ledger_);
+  if (backs_[j].count == 0) pool_.give_back(space);
 }
 
 template <class Real>
 void ImplicitSolve<Real>::substitute(const ImplicitSystem<Real>& system, Index j) {
-  const Plane& plane = planes_[j];
-  if (j + 1 < system.planes.end || system.rows[j][kU].band.upper != 0)
-    system.next.add_growth(j, substitute_plane(plane_of(system, j), plane.backs));
-  balance_ -= bit_sum(plane.backs.values, plane.values);
-  if (plane.begins_sheet) pool_.give_back(plane.backs.values);
-  room_ = {};
+  const OwnBacks<Real>& backs = backs_[j];
+  const bool in_band = system.rows[j][kU].band.upper != 0;
+  if (!in_band && backs.count == 0) return;
+  ImplicitPlane<Real> plane = plane_of(system, j);
+  if (!in_band && j + 1 == system.planes.end) plane.next.above = nullptr;
+  substitute_plane(plane, backs, ledger_);
+  if (backs.count > 0) pool_.give_back(backs.values + kMargin);
 }
 
 template class ImplicitSolve<double>;

@@ -4,9 +4,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/bit_sum.hpp"
-#include "kernels/flow/sheet.hpp"
-#include "physics/band.hpp"
+#include "kernels/flow/slots.hpp"
 
 namespace millrace::inline stepping {
 
@@ -15,133 +13,122 @@ namespace millrace::inline stepping {
 template <class Real>
 class SheetPool {
  public:
-  static constexpr Index kSheetValues = kComponents * kSlotValues<Real>;
-
-  // Only the first `slots` of each sheet may be used.
-  explicit SheetPool(Index sheets, Index slots = kComponents)
-      : buffer_(sheets * slots * kSlotValues<Real> + kSheetValues), slots_(slots) {
-    free_.reserve(sheets);
-    while (sheets > 0) free_.push_back(buffer_.data() + --sheets * slots * kSlotValues<Real>);
+  // For so many sheets with `largest` values in each slot, or twice as many of half that size.
+  SheetPool(Index sheets, Index slots, Index largest)
+      : slots_(slots),
+        buffer_(ceil_div(sheets, kSlotValues<Real> / space_for(largest)) * slots *
+                kSlotValues<Real>) {
+    free_.reserve(2 * sheets);
   }
 
-  Sheet<Real> take() { return scratch_sheet(take_space().data(), pitch_); }
-  void give_back(Sheet<Real> sheet) {
-    give_back(sheet.slots[0] -
-              (scratch_sheet(buffer_.data(), sheet.pitch).slots[0] - buffer_.data()));
+  // While none is taken.
+  void resize_sheets(Index values) {
+    space_ = space_for(values);
+    free_.clear();
+    unused_ = 0;
   }
-  // All the values of a sheet, for another use.
-  std::span<Real> take_space() {
-    const std::span<Real> space(free_.back(), slots_ * kSlotValues<Real>);
+  Sheet<Real> take() {
+    if (free_.empty()) return take_unused();
+    const Sheet<Real> sheet = free_.back();
     free_.pop_back();
-    return space;
+    return sheet;
   }
-  void give_back(Real* space) { free_.push_back(space); }
-  // Of the sheets that are taken from now on.
-  void set_pitch(Index pitch) { pitch_ = pitch; }
+  void give_back(Sheet<Real> sheet) { free_.push_back(sheet); }
   Index slots() const { return slots_; }
 
  private:
-  BufferOf<Real> buffer_;
+  // A kernel reads a vector past each end.
+  static Index space_for(Index values) {
+    return round_up(values, kVectorValues<Real>) + 2 * kVectorValues<Real>;
+  }
+
+  Sheet<Real> take_unused() {
+    const Index together = kSlotValues<Real> / space_, n = unused_++;
+    return buffer_.data() + n / together * slots_ * kSlotValues<Real> + n % together * space_ +
+           kVectorValues<Real> + kMargin;
+  }
+
   Index slots_;
-  std::vector<Real*> free_;
-  Index pitch_ = 0;
+  BufferOf<Real> buffer_;
+  std::vector<Sheet<Real>> free_;
+  Index space_ = 0;   // of a slot
+  Index unused_ = 0;  // the first sheet that has not been taken
 };
 
-// The sheets of consecutive planes, which are added at the top and released from the bottom.
+// The sheets of consecutive planes, which are taken at the top and released from the bottom. Plane
+// -1 and plane ny are the walls' ghosts.
 //
-// The queue *freezes* a sheet once it is written: it sums its bits then, and again after its last
-// use.
-// Only *live* slots count, which are those that will be read again. Where a call takes KnownBits,
-// they are those of just the slots that it freezes or lets go, and save it from reading them.
+// The kernel that reads a sheet last retires most of it from the ledger. The queue retires the
+// rest, which are margins and ghosts, as it releases the sheet.
 template <class Real>
 class SheetQueue {
  public:
-  SheetQueue(SheetPool<Real>& pool, Index ny) : pool_(pool), sheets_(ny + 2), states_(ny + 2) {}
-
-  // Plane -1 and plane ny are the walls' ghosts.
-  // The sheets will hold nothing of use outside that patch.
-  void restart_at(Index j, Patch patch) {
-    release_below(held_.end);
-    places_ = patch.whole_vectors<Real>();
-    held_ = {j, j};
-    frozen_end_ = j;
-  }
-  // Its first `slots` are live, or else all.
-  Sheet<Real> add(Index slots = kComponents) {
-    states_[++held_.end] = {};
-    std::fill_n(states_[held_.end].live.begin(), std::min(slots, pool_.slots()), true);
-    return sheets_[held_.end] = pool_.take();
-  }
-  void release_below(Index j) {
-    for (; held_.begin < std::min(j, held_.end); ++held_.begin) {
-      thaw(held_.begin);
-      pool_.give_back((*this)[held_.begin]);
-    }
-  }
-  // Checks plane j now, and not on its release. None of its slots is live after this.
-  void thaw(Index j, KnownBits<Real> known = {}) {
-    if (j < frozen_end_) balance_ -= live_bits(j, known);
-    states_[j + 1] = {};
-  }
-
-  // After this, a live slot may be written only by way of `add_growth`.
-  void freeze(KnownBits<Real> of_newest = {}) {
-    for (frozen_end_ = std::max(frozen_end_, held_.begin); frozen_end_ < held_.end; ++frozen_end_)
-      balance_ +=
-          live_bits(frozen_end_, frozen_end_ + 1 == held_.end ? of_newest : KnownBits<Real>{});
-  }
-  void set_live(Index j, int slot, bool live, KnownBits<Real> known = {}) {
-    if (std::exchange(states_[j + 1].live[slot], live) == live || j >= frozen_end_) return;
-    const BitSum<Real> bits = known.sum + bits_beside(known.places, j, slot);
-    balance_ += live ? bits : -bits;
-  }
-  void set_live(Index j, bool live) {
-    for (int slot = 0; slot < pool_.slots(); ++slot) set_live(j, slot, live);
-  }
-  // After a kernel has written over live slots of plane j: the new bits less the old.
-  void add_growth(Index j, BitSum<Real> growth) {
-    if (j < frozen_end_) balance_ += growth;
-  }
-  // While the queue is empty: false if a frozen sheet has ever changed.
-  bool is_sound() const { return balance_ == 0; }
-
-  // For a velocity in main memory, which is never released.
-  void borrow(Index j, Sheet<Real> sheet) { sheets_[j + 1] = sheet; }
-
-  const Sheet<Real>* by_plane() const { return sheets_.data() + 1; }
-  Sheet<Real> operator[](Index j) const { return by_plane()[j]; }
-  Stencil<Real> around(Index j) const { return {(*this)[j - 1], (*this)[j], (*this)[j + 1]}; }
-  // What a stage reads of the one before its input: the neighbours in y only in the band.
-  Stencil<Real> as_older(Index j, const Band& band) const {
-    if (!band.joins(j) && !band.joins(j + 1)) return {.here = (*this)[j]};
-    return {(*this)[band.joins(j) ? j - 1 : j], (*this)[j], (*this)[j + 1]};
-  }
-
- private:
-  struct State {
-    std::array<bool, kComponents> live{};
+  struct Use {
+    Range planes;
+    Patch written;  // in each of them, by this strip
+    Box retired;    // the planes and rows that a kernel retires, in any strip
+    bool is_last;   // of the strips; until then it keeps its sheets
   };
 
-  BitSum<Real> bits_beside(Range known, Index j, int slot) const {
-    const auto of = [&](Range run) {
-      return bit_sum((*this)[j].slots[slot] + run.begin, run.size());
-    };
-    return known.empty() ? of(places_)
-                         : of({places_.begin, known.begin}) + of({known.end, places_.end});
+  SheetQueue(SheetPool<Real>& pool, Ledger<Real>& ledger, Index ny)
+      : pool_(pool), ledger_(ledger), sheets_(ny + 2), pinned_(ny + 2) {}
+
+  void begin(const Use& use) {
+    use_ = use;
+    unreleased_ = use.planes.begin;
+    const Range rows = use.written.rows;
+    has_margin_ = !rows.empty() && rows.intersect(use.retired.z) != rows;
   }
-  BitSum<Real> live_bits(Index j, KnownBits<Real> known) const {
-    for (int slot = 0; slot < kComponents; ++slot)
-      if (states_[j + 1].live[slot]) known.sum += bits_beside(known.places, j, slot);
-    return known.sum;
+  // For a kernel to write.
+  Sheet<Real> take(Index j) {
+    Sheet<Real>& sheet = sheets_[j + 1];
+    return sheet != nullptr ? sheet : sheet = pool_.take();
+  }
+  void release_below(Index j) {
+    for (; unreleased_ < std::min(j, use_.planes.end); ++unreleased_)
+      if (pinned_[unreleased_ + 1] == 0) release(unreleased_);
+  }
+  void release_all() { release_below(use_.planes.end); }
+
+  // Keeps plane j, and the account of those rows, for a reader who comes after the last kernel.
+  void pin(Index j, Patch rows) {
+    pinned_[j + 1] = 1;
+    if (use_.retired.y.contains(j)) ledger_.enter(bits(j, rows));
+  }
+  void unpin(Index j, Patch rows) {
+    if (std::exchange(pinned_[j + 1], 0) == 0) return;
+    if (use_.retired.y.contains(j)) ledger_.enter(-bits(j, rows));
+    if (j < unreleased_) release(j);
+  }
+
+  Sheet<Real> operator[](Index j) const { return sheets_[j + 1]; }
+  Stencil<Real> around(Index j) const { return {(*this)[j - 1], (*this)[j], (*this)[j + 1]}; }
+  Index slots() const { return pool_.slots(); }
+
+ private:
+  BitSum<Real> bits(Index j, Patch rows) const {
+    return rows.rows.empty() ? 0 : bits_in((*this)[j], slots(), rows);
+  }
+  void release(Index j) {
+    const Patch& all = use_.written;
+    if (!use_.retired.y.contains(j)) {
+      ledger_.enter(-bits(j, all));
+    } else if (has_margin_) {
+      const Range before{all.rows.begin, use_.retired.z.begin};
+      const Range after{use_.retired.z.end, all.rows.end};
+      for (const Range margin : {before, after})
+        ledger_.enter(-bits(j, all.with_rows(margin.intersect(all.rows))));
+    }
+    if (use_.is_last) pool_.give_back(std::exchange(sheets_[j + 1], nullptr));
   }
 
   SheetPool<Real>& pool_;
-  std::vector<Sheet<Real>> sheets_;
-  std::vector<State> states_;
-  Range places_;              // of each slot, which are summed
-  Range held_;                // but for those that were released out of turn
-  Index frozen_end_ = 0;      // the held sheets below this plane are frozen
-  BitSum<Real> balance_ = 0;  // the bits that the frozen live slots should have
+  Ledger<Real>& ledger_;
+  std::vector<Sheet<Real>> sheets_;  // null where it holds none
+  std::vector<std::uint8_t> pinned_;
+  Use use_{};
+  bool has_margin_ = false;  // whether some rows that were written are not a kernel's to retire
+  Index unreleased_ = 0;     // the lowest such plane, but for those that are pinned
 };
 
 }  // namespace millrace::inline stepping

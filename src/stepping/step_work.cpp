@@ -5,7 +5,6 @@
 #include "case/terms/traits.hpp"
 #include "pressure/pressure_work.hpp"
 #include "stepping/halo.hpp"
-#include "stepping/sheet_pool.hpp"
 #include "stepping/totals.hpp"
 
 namespace millrace::inline stepping {
@@ -45,8 +44,15 @@ double cells_swept(const Box& block, Index stages, Index vector) {
   const Box corner = block.intersect({block.y, {0, kLongestSide}, {0, kLongestSide}});
   Index cells = 0;
   for (const Tile& tile : Tiling(corner, Layout::of_ranks(1, 1), 1, vector).tiles)
-    cells += (tile.z.size() + stages) * tile.pitch;
+    cells += (tile.z.size() + stages) * pitch_with_ghosts(tile.x.size(), vector);
   return static_cast<double>(cells) * block.size() / corner.size();
+}
+
+template <class Real>
+double largest_sheet(const Box& block) {
+  const Index plane =
+      with_margins(block.z).size() * pitch_with_ghosts(block.x.size(), kVectorValues<Real>);
+  return static_cast<double>(std::min(plane, kMostInSlot * kVectorValues<Real>));
 }
 
 // The planes that the band joins, or that are so thin that v often has an excess there.
@@ -138,7 +144,7 @@ StepWork work_in(const Case& settings, const Layout& layout) {
           .messages = solves * (2 * neighbours + sums + solve.messages),
           .exchanges = solves * (std::min(neighbours, 1.0) + solve.exchanges),
           .memory_bytes = sizeof(Real) * (arrays * Field<Real>::values_for(block) +
-                                          sheets * SheetPool<Real>::kSheetValues) +
+                                          sheets * kComponents * largest_sheet<Real>(block)) +
                           2 * ghosts * kGhostBytes<Real> + solve.memory_bytes +
                           bytes_of_ground(settings),
           .state_bytes = points * saved_bytes_per_point(settings)};

@@ -20,7 +20,7 @@ Stepper<Real>::Stepper(const Block& block, const Case& settings, const Band& ban
       wall_layers_(block, settings, sums_),
       corrected_(block.grid.ny()) {
   for (int thread = 0; thread < block.team.threads.size(); ++thread)
-    sweeps_.emplace_back(tables_, check_, thread);
+    sweeps_.emplace_back(tables_, tiling_, depth, check_, thread);
 }
 
 template <class Real>

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "kernels/flow/projection.hpp"
 #include "pressure/pressure_solver.hpp"
 #include "stepping/amendment.hpp"
 #include "stepping/halo.hpp"

@@ -11,15 +11,20 @@ void SweepCheck<Real>::begin() {
 }
 
 template <class Real>
-void SweepCheck<Real>::after_reading(const Tile& tile, Index j, int thread) {
+std::size_t SweepCheck<Real>::place_of(const BasicView<Real>& array) const {
+  std::size_t n = 0;
+  while (n + 1 < count_ && inputs_[n]->view().first != array.first) ++n;
+  return n;
+}
+
+template <class Real>
+void SweepCheck<Real>::after_reading(const ArraySums<Real>& sums, const Tile& tile,
+                                     std::span<const FramedBits<Real>> found, int thread) {
   Tally& tally = tallies_[thread];
-  for (std::size_t n = 0; n < count_; ++n) {
-    const ArraySums<Real>& sums = *inputs_[n];
-    if (!sums.planes().contains(j)) continue;
-    if (const std::optional<BitSum<Real>> cells = sums.read_tile(j, tile))
-      tally.cells[n] += *cells;
-    else
-      tally.damaged = &sums;
+  BitSum<Real>& cells = tally.cells[place_of(sums.view())];
+  for (Index j = sums.planes().begin; const FramedBits<Real>& plane : found) {
+    cells += plane.inner;
+    if (plane.frame != sums.rim(j++, tile)) tally.damaged = &sums;
   }
 }
 

@@ -1,7 +1,7 @@
 // Checks what one sweep reads against its sums, and sums what it delivers.
 #pragma once
 
-#include "kernels/flow/projection.hpp"
+#include "kernels/flow/delivery.hpp"
 #include "stepping/array_sums.hpp"
 
 namespace millrace::inline stepping {
@@ -16,8 +16,14 @@ class SweepCheck {
   void begin();
   void add_field(const ArraySums<Real>& sums) { inputs_.at(count_++) = &sums; }
 
-  // Once a tile has read plane j for the last time, for each j from -1 to ny.
-  void after_reading(const Tile& tile, Index j, int thread);
+  // Those of an input.
+  const ArraySums<Real>& sums_of(const BasicView<Real>& array) const {
+    return *inputs_[place_of(array)];
+  }
+
+  // What a tile found in each plane of an input, from -1 to ny, as it read that for the last time.
+  void after_reading(const ArraySums<Real>& sums, const Tile& tile,
+                     std::span<const FramedBits<Real>> found, int thread);
   void after_delivery(DeliveredBits<Real> bits, int thread) {
     tallies_[thread].delivered.add(bits);
   }
@@ -36,6 +42,8 @@ class SweepCheck {
     bool has_wrong_sheet = false;
     DeliveredBits<Real> delivered;
   };
+
+  std::size_t place_of(const BasicView<Real>& array) const;
 
   std::array<const ArraySums<Real>*, kMostInputs> inputs_;
   std::size_t count_ = 0;

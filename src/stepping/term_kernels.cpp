@@ -7,7 +7,7 @@
 #include <hwy/foreach_target.h>
 // foreach_target.h comes first.
 #include "kernels/flow/formula_value-inl.hpp"
-#include "kernels/flow/lanes-inl.hpp"
+#include "kernels/flow/sheets-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace millrace::inline stepping::HWY_NAMESPACE {
@@ -16,31 +16,44 @@ using namespace kernels::HWY_NAMESPACE;
 using namespace flow;
 
 // The accessor of case/terms/term.hpp.
-template <class Real, bool kInScratch = false>
+template <class Real, bool kAligned = false>
 struct TermCells : formula::Place<LanesOf<Real>> {
   using Value = formula::Value<LanesOf<Real>>;
 
-  HWY_INLINE TermCells(const TermSheets<Real>& given, Index at_row, Index at_cell)
-      : formula::Place<LanesOf<Real>>{given.grid,         given.travelled,
-                                      given.k + at_row,   given.i + at_cell,
-                                      -kMargin - at_cell, given.velocity.here.pitch},
+  HWY_INLINE TermCells(const TermSheets<Real>& given, Index at_row, RowPlaces of_row, Index at_cell)
+      : formula::Place<LanesOf<Real>>{given.grid, given.travelled, given.k + at_row,
+                                      given.i + at_cell},
         sheets(given),
         row(at_row),
+        places(of_row),
         cell(at_cell) {}
 
   Value at(int field, Shift shift = {}) const {
     if (field < kComponents)
-      return Value(Cells<Real, kInScratch>{sheets.velocity, row, cell}.at(field, shift));
-    return Value(Cells<Real>{sheets.scalars[field - kComponents], row, cell}.at(0, shift));
+      return Value(Cells<Real, kAligned>{sheets.velocity, places, cell}.at(field, shift));
+    return Value(
+        Cells<Real, kAligned>{sheets.scalars[field - kComponents], places, cell}.at(0, shift));
   }
   Value pressure(Shift shift) const {
-    return Value(Cells<Real>{sheets.pressures, row, cell}.at(0, shift));
+    return Value(pressure_at(sheets.pressures, 0, row, cell, shift));
   }
 
   const TermSheets<Real>& sheets;
   Index row;
+  RowPlaces places;
   Index cell;
 };
+
+// Calls body(cells, inside) for each vector of some of a tile's own rows, as along_line does.
+template <class Real, class Body>
+HWY_INLINE void for_each_own_vector(const TermSheets<Real>& sheets, Patch own, const Body& body) {
+  for (Index row = own.rows.begin; row < own.rows.end; ++row) {
+    const RowPlaces places = own.around(row);
+    along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
+      body(TermCells<Real>(sheets, row, places, i), inside);
+    });
+  }
+}
 
 // As std::visit, through which GCC would not flatten code for another processor than the plainest.
 template <std::size_t kKind = 0, class Body>
@@ -54,55 +67,60 @@ HWY_INLINE void with_plane(const terms::Plane& any, const Body& body) {
 }
 
 // The three components share most of their loads.
-template <class Real, bool kInScratch, class Plane>
+template <class Real, class Plane>
 HWY_NOINLINE HWY_FLATTEN void add_to_velocity(const Plane& of_term, const TermSheets<Real>& given,
-                                              double step, Real* next, Patch patch) {
+                                              double step, Sheet<Real> next, Patch patch,
+                                              Ledger<Real>& ledger) {
   const Spread<Real> all;
   // No store can touch these copies.
   const Plane plane = of_term;
   const TermSheets<Real> sheets = given;
   const std::array steps{step * plane.weight(kU), sheets.on_wall ? 0 : step * plane.weight(kV),
                          step * plane.weight(kW)};
+  Writer<Real> writer(ledger);
   for_each_vector<Real>(
-      patch, [&](Index row, Index i) HWY_ATTR __attribute__((always_inline)) {
-        const TermCells<Real, kInScratch> cells(sheets, row, i);
+      patch, [&](Index row, RowPlaces places, Index i) HWY_ATTR __attribute__((always_inline)) {
+        const TermCells<Real, true> cells(sheets, row, places, i);
         Triple<Real> force;
 #pragma GCC unroll 3
         for (int c = 0; c < kComponents; ++c)
           if (plane.weight(c) != 0) force[c] = plane.at(cells, c).lanes;
 #pragma GCC unroll 3
         for (int c = 0; c < kComponents; ++c) {
-          Real* const to = next + c * kSlotValues<Real> + patch.place(row, i);
-          if (plane.weight(c) != 0) store(multiply_add(all(steps[c]), force[c], load(to)), to);
+          if (plane.weight(c) == 0) continue;
+          const Real* const to = next + c * kSlotValues<Real> + places.here + i;
+          const Vector<Real> old = load(to);
+          writer.replace(old, multiply_add(all(steps[c]), force[c], old), to);
         }
       });
 }
 
 template <class Real, class Plane>
 HWY_NOINLINE HWY_FLATTEN void add_to_scalar(const Plane& of_term, const TermSheets<Real>& given,
-                                            int field, double step, Real* next, Patch patch) {
+                                            int field, double step, Sheet<Real> next, Patch patch,
+                                            Ledger<Real>& ledger) {
   const Plane plane = of_term;
   const TermSheets<Real> sheets = given;
   if (field < kComponents || plane.weight(field) == 0) return;
   const Vector<Real> factor = Spread<Real>()(step * plane.weight(field));
-  for_each_vector<Real>(patch, [&](Index row, Index i) HWY_ATTR {
-    Real* const to = next + patch.place(row, i);
-    store(multiply_add(factor, plane.at(TermCells<Real>(sheets, row, i), field).lanes, load(to)),
-          to);
+  Writer<Real> writer(ledger);
+  for_each_vector<Real>(patch, [&](Index row, RowPlaces places, Index i) HWY_ATTR {
+    const Real* const to = next + places.here + i;
+    const Vector<Real> force = plane.at(TermCells<Real, true>(sheets, row, places, i), field).lanes;
+    const Vector<Real> old = load(to);
+    writer.replace(old, multiply_add(factor, force, old), to);
   });
 }
 
 template <class Real>
 void add_term(const terms::Plane& any, const TermSheets<Real>& sheets, double step,
-              const TermResults<Real>& next, Patch patch) {
+              const TermResults<Real>& next, Patch patch, Ledger<Real>& ledger) {
   const auto add = [&]<class Plane>(const Plane& plane) HWY_ATTR {
     if (plane.weight(kU) != 0 || plane.weight(kV) != 0 || plane.weight(kW) != 0)
-      (sheets.in_scratch
-           ? add_to_velocity<Real, true, Plane>
-           : add_to_velocity<Real, false, Plane>)(plane, sheets, step, next.velocity, patch);
+      add_to_velocity(plane, sheets, step, next.velocity, patch, ledger);
     for (int field = kComponents; field < sheets.fields; ++field)
       if (plane.weight(field) != 0)
-        add_to_scalar(plane, sheets, field, step, next.scalars[field - kComponents], patch);
+        add_to_scalar(plane, sheets, field, step, next.scalars[field - kComponents], patch, ledger);
   };
   with_plane(any, [&]<class Plane>(const Plane& plane) HWY_ATTR {
     if constexpr (!Plane::kIsImplicit) add(plane);
@@ -110,17 +128,18 @@ void add_term(const terms::Plane& any, const TermSheets<Real>& sheets, double st
 }
 
 template <class Real>
-HWY_FLATTEN void hold_to_ground(const Holding& given, const TermSheets<Real>& of_stage, Real* next,
-                                CellDiagonals<Real>& diagonals, Patch patch) {
+HWY_FLATTEN void hold_to_ground(const Holding& given, const TermSheets<Real>& of_stage,
+                                Sheet<Real> next, CellDiagonals<Real>& diagonals, Patch patch,
+                                Ledger<Real>& ledger) {
   const Spread<Real> all;
   const Holding holding = given;
   const TermSheets<Real> sheets = of_stage;
   const bool seeps = holding.seepage[kU] != 0;
-  Real* const own = diagonals.values;
-  CellFlags flags;
-  for_each_vector<Real>(patch, [&](Index row, Index i) HWY_ATTR {
-    const TermCells<Real> cells(sheets, row, i);
-    const Cells<Real> pressures{sheets.pressures, row, i};
+  const Sheet<Real> own = diagonals.values;
+  diagonals.chunks.fill(patch.rows, 0);
+  Writer<Real> writer(ledger);
+  for_each_vector<Real>(patch, [&](Index row, RowPlaces places, Index i) HWY_ATTR {
+    const TermCells<Real> cells(sheets, row, places, i);
     Triple<Real> rates;
 #pragma GCC unroll 3
     for (int c = 0; c < kComponents; ++c)
@@ -130,7 +149,8 @@ HWY_FLATTEN void hold_to_ground(const Holding& given, const TermSheets<Real>& of
       Vector<Real> wanted = all(-holding.mean.of(c));  // of the fluctuation
       if (seeps) {
         const auto fall = [&](int slot) HWY_ATTR {
-          return pressures.at(slot, -along(c)) - pressures.at(slot);
+          return pressure_at(sheets.pressures, slot, row, i, -along(c)) -
+                 pressure_at(sheets.pressures, slot, row, i);
         };
         const Vector<Real> change = all(holding.guess.older) * (fall(1) - fall(0));
         const Vector<Real> if_solid =
@@ -138,16 +158,16 @@ HWY_FLATTEN void hold_to_ground(const Holding& given, const TermSheets<Real>& of
         wanted += all(holding.seepage[c]) *
                   multiply_add(all(kSeepageOfChange), change, all(kSeepageOfPressure) * if_solid);
       }
-      const Index at = c * kSlotValues<Real> + patch.place(row, i);
+      const Index at = c * kSlotValues<Real> + places.here + i;
+      const Vector<Real> old = load(next + at);
       const Vector<Real> diagonal = all(holding.step) * rates[c];
-      store(diagonal, own + at);
+      Writer<Real>::lay(diagonal, own + at);
       // The solve would keep a negative zero only if nothing else in the tile joins this plane.
-      store(multiply_add(diagonal, wanted, load(next + at)) + all(0), next + at);
+      writer.replace(old, multiply_add(diagonal, wanted, old) + all(0), next + at);
     }
     if (!hn::AllTrue(LanesOf<Real>(), rates[kU] + rates[kV] + rates[kW] == all(0)))
-      flags.set(CellFlags::number_of<Real>(patch.place(row, i & -kVectorValues<Real>)));
+      diagonals.chunks[row] |= RowFlags{1} << (i + kMargin) / kChunk<Real>;
   });
-  diagonals.vectors = flags;
 }
 
 template <class Real>
@@ -158,35 +178,33 @@ HWY_FLATTEN double fastest_seepage(const Ground& ground, Index j, const TermShee
   const Spread<Real> all;
   const std::array per_length{spacing.per_dx, spacing.per_gap, spacing.per_dz};
   Vector<Real> fastest = all(0);
-  for (Index row = own.rows.begin; row < own.rows.end; ++row)
-    along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
-      const TermCells<Real> cells(sheets, row, i);
-      const Cells<Real> pressures{sheets.pressures, row, i};
+  for_each_own_vector(sheets, own, [&](const TermCells<Real>& cells, auto inside) HWY_ATTR {
+    const auto p = [&](int which, Shift shift) HWY_ATTR {
+      return pressure_at(sheets.pressures, which, cells.row, cells.cell, shift);
+    };
 #pragma GCC unroll 3
-      for (int c = 0; c < kComponents; ++c) {
-        const Vector<Real> rise = pressures.at(0) - pressures.at(0, -along(c));
-        const Vector<Real> before = pressures.at(1) - pressures.at(1, -along(c));
-        const Vector<Real> held = all(per_length[c]) * multiply_add(all(kOfChange), rise - before,
-                                                                    all(kSeepageOfPressure) * rise);
-        const auto is_solid =
-            cells.mapped(ground.components[c].rates, j).lanes == all(kRateInSolid);
-        fastest = hn::Max(fastest, inside(hn::IfThenElseZero(is_solid, hn::Abs(held))));
-      }
-    });
+    for (int c = 0; c < kComponents; ++c) {
+      const Vector<Real> rise = p(0, {}) - p(0, -along(c));
+      const Vector<Real> before = p(1, {}) - p(1, -along(c));
+      const Vector<Real> held = all(per_length[c]) * multiply_add(all(kOfChange), rise - before,
+                                                                  all(kSeepageOfPressure) * rise);
+      const auto is_solid = cells.mapped(ground.components[c].rates, j).lanes == all(kRateInSolid);
+      fastest = hn::Max(fastest, inside(hn::IfThenElseZero(is_solid, hn::Abs(held))));
+    }
+  });
   return kLast.rate * largest_lane(fastest);
 }
 
 template <class Real>
 HWY_FLATTEN double sum_term(const terms::Plane& any, const TermSheets<Real>& sheets, int field,
-                            Range rows, Index cells) {
+                            Patch own) {
   double total = 0;
   with_plane(any, [&](const auto& plane) HWY_ATTR {
     if (plane.weight(field) == 0) return;
     LineSum<Real> sum;
-    for (Index row = rows.begin; row < rows.end; ++row)
-      along_line<Real>(cells, [&](Index i, auto inside) HWY_ATTR {
-        sum.add(inside(plane.at(TermCells<Real>(sheets, row, i), field).lanes));
-      });
+    for_each_own_vector(sheets, own, [&](const TermCells<Real>& cells, auto inside) HWY_ATTR {
+      sum.add(inside(plane.at(cells, field).lanes));
+    });
     total = plane.weight(field) * sum.total();
   });
   return total;
@@ -195,21 +213,18 @@ HWY_FLATTEN double sum_term(const terms::Plane& any, const TermSheets<Real>& she
 // As sum_term, without what falls on solid ground. `solid` is null if the plane has none.
 template <class Real>
 HWY_FLATTEN double sum_on_fluid(const terms::Plane& any, const terms::Surface::Plane* solid,
-                                const TermSheets<Real>& sheets, int field, Range rows,
-                                Index cells) {
+                                const TermSheets<Real>& sheets, int field, Patch own) {
   double total = 0;
   with_plane(any, [&]<class Plane>(const Plane& plane) HWY_ATTR {
     if constexpr (Plane::kStandsInPlace) {
       LineSum<Real> sum;
-      for (Index row = rows.begin; row < rows.end; ++row)
-        along_line<Real>(cells, [&](Index i, auto inside) HWY_ATTR {
-          const TermCells<Real> here(sheets, row, i);
-          auto force = plane.at(here, field);
-          if (solid != nullptr)
-            force =
-                force * (1 - here.mapped(solid->ground->components[field].solid_shares, solid->j));
-          sum.add(inside(force.lanes));
-        });
+      for_each_own_vector(sheets, own, [&](const TermCells<Real>& here, auto inside) HWY_ATTR {
+        auto force = plane.at(here, field);
+        if (solid != nullptr)
+          force =
+              force * (1 - here.mapped(solid->ground->components[field].solid_shares, solid->j));
+        sum.add(inside(force.lanes));
+      });
       total = plane.weight(field) * sum.total();
     }
   });
@@ -226,16 +241,16 @@ class RowOfForces {
   }
 
   template <class Plane>
-  HWY_INLINE void add(const Plane& of_term, const TermSheets<Real>& sheets, Index row,
-                      Index cells) {
+  HWY_INLINE void add(const Plane& of_term, const TermSheets<Real>& sheets, Index row, Patch own) {
+    const RowPlaces places = own.around(row);
     const Spread<Real> all;
     const Plane plane = of_term;
 #pragma GCC unroll 3
     for (int c = 0; c < kComponents; ++c) {
       if (plane.weight(c) == 0) continue;
       const Real* const from = of(c);
-      for (Index i = 0; i < round_up(cells, kVectorValues<Real>); i += kLanes<Real>) {
-        const TermCells<Real> here(sheets, row, i);
+      for (Index i = 0; i < round_up(own.cells.size(), kVectorValues<Real>); i += kLanes<Real>) {
+        const TermCells<Real> here(sheets, row, places, i);
         Vector<Real> value;
         if constexpr (Plane::kIsImplicit) {
           const auto parts = plane.parts_at(here, c);
@@ -289,7 +304,7 @@ HWY_FLATTEN void sum_work(std::span<const terms::Plane> planes, const TermSheets
   for (const terms::Plane& plane : planes) with_plane(plane, add_mean);
 
   RowOfForces<Real> forces;
-  for_each_group(own.rows, [&](Range rows, Index group) HWY_ATTR {
+  for_each_group(own, [&](Range rows, Index group) HWY_ATTR {
     LineSum<Real> work;
     LineSum<Real> along_x;
     LineSum<Real> along_z;
@@ -300,14 +315,13 @@ HWY_FLATTEN void sum_work(std::span<const terms::Plane> planes, const TermSheets
       for (const bool of_scalars : {true, false}) {
         const auto add = [&]<class Plane>(const Plane& plane) HWY_ATTR {
           if constexpr (terms::kWorksInFull<Plane>)
-            if (Plane::kReadsScalars == of_scalars)
-              forces.add(plane, sheets, row, own.cells.size());
+            if (Plane::kReadsScalars == of_scalars) forces.add(plane, sheets, row, own);
         };
         for (const terms::Plane& plane : planes) with_plane(plane, add);
       }
       const std::array lines{forces.of(kU), forces.of(kV), forces.of(kW)};
       along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
-        const TermCells<Real> cells(sheets, row, i);
+        const TermCells<Real> cells(sheets, row, own.around(row), i);
         const Triple<Real> force{load(lines[kU] + i), load(lines[kV] + i), load(lines[kW] + i)};
         along_x.add(inside(force[kU]));
         along_z.add(inside(force[kW]));
@@ -370,10 +384,9 @@ void add_held_parts(const auto& plane, std::span<const terms::Plane> planes,
     if (const auto* const found = std::get_if<terms::Surface::Plane>(&other)) solid = found;
   for (const terms::Holder wall : {terms::kLowerWall, terms::kUpperWall}) {
     const auto part = terms::part_held_by(plane, wall);
-    for (Index group = 0; part && group * kRowsInGroup < own.rows.end; ++group) {
+    for (Index group = groups_of(own).begin; part && group < groups_of(own).end; ++group) {
       const auto pull = [&](int c) {
-        return -MILLRACE_CHOSEN(sum_on_fluid<Real>)(*part, solid, sheets, c,
-                                                    rows_of_group(own, group), own.cells.size()) /
+        return -MILLRACE_CHOSEN(sum_on_fluid<Real>)(*part, solid, sheets, c, group_of(own, group)) /
                spacing.per_dy;
       };
       groups[group].pulls.at(wall).add({pull(kU), pull(kW)});
@@ -385,20 +398,22 @@ void add_held_parts(const auto& plane, std::span<const terms::Plane> planes,
 
 template <class Real>
 void add_term(const terms::Plane& plane, const TermSheets<Real>& sheets, double step,
-              const TermResults<Real>& next, Patch patch) {
+              const TermResults<Real>& next, Patch patch, Ledger<Real>& ledger) {
   const auto add = [&](const auto& local) {
     for_each_force(local, sheets, patch, [&](int c, Index row, Index i, double force) {
-      next.velocity[c * kSlotValues<Real> + patch.place(row, i)] += static_cast<Real>(step * force);
+      ledger.add(next.velocity[c * kSlotValues<Real> + patch.places[row] + i],
+                 static_cast<Real>(step * force));
     });
   };
-  if (!if_local(plane, add)) MILLRACE_CHOSEN(add_term<Real>)(plane, sheets, step, next, patch);
+  if (!if_local(plane, add))
+    MILLRACE_CHOSEN(add_term<Real>)(plane, sheets, step, next, patch, ledger);
 }
 MILLRACE_IN_BOTH_PRECISIONS(add_term);
 
 template <class Real>
-void hold_to_ground(const Holding& holding, const TermSheets<Real>& sheets, Real* next,
-                    CellDiagonals<Real>& diagonals, Patch patch) {
-  MILLRACE_CHOSEN(hold_to_ground<Real>)(holding, sheets, next, diagonals, patch);
+void hold_to_ground(const Holding& holding, const TermSheets<Real>& sheets, Sheet<Real> next,
+                    CellDiagonals<Real>& diagonals, Patch patch, Ledger<Real>& ledger) {
+  MILLRACE_CHOSEN(hold_to_ground<Real>)(holding, sheets, next, diagonals, patch, ledger);
 }
 MILLRACE_IN_BOTH_PRECISIONS(hold_to_ground);
 
@@ -410,9 +425,8 @@ double fastest_seepage(const Ground& ground, Index j, const TermSheets<Real>& sh
 MILLRACE_IN_BOTH_PRECISIONS(fastest_seepage);
 
 template <class Real>
-double sum_term(const terms::Plane& plane, const TermSheets<Real>& sheets, int field, Range rows,
-                Index cells) {
-  return MILLRACE_CHOSEN(sum_term<Real>)(plane, sheets, field, rows, cells);
+double sum_term(const terms::Plane& plane, const TermSheets<Real>& sheets, int field, Patch own) {
+  return MILLRACE_CHOSEN(sum_term<Real>)(plane, sheets, field, own);
 }
 MILLRACE_IN_BOTH_PRECISIONS(sum_term);
 
@@ -425,12 +439,13 @@ void sum_work(std::span<const terms::Plane> planes, const TermSheets<Real>& shee
   std::span<const terms::Plane> wide = planes;
   while (!wide.empty() && if_local(wide.back(), [](const auto& /*local*/) {}))
     wide = wide.first(wide.size() - 1);
-  std::fill_n(groups, ceil_div(own.rows.size(), kRowsInGroup), CellWork{});
+  std::fill_n(groups + groups_of(own).begin, groups_of(own).size(), CellWork{});
   if (!wide.empty()) MILLRACE_CHOSEN(sum_work<Real>)(wide, sheets, mean, spacing, own, groups);
   const auto add_work = [&, dy = 1 / spacing.per_dy](const auto& local) {
     for_each_force(local, sheets, own, [&](int c, Index row, Index i, double force) {
       groups[row / kRowsInGroup].of_forces +=
-          dy * force * (mean.of(c) + sheets.velocity.here.line(c, row)[i]);
+          dy * force *
+          (mean.of(c) + sheets.velocity.here[c * kSlotValues<Real> + own.places[row] + i]);
     });
   };
   const auto is_foreign = []<class Plane>(const Plane& plane) {
@@ -443,10 +458,9 @@ void sum_work(std::span<const terms::Plane> planes, const TermSheets<Real>& shee
   };
   for (const terms::Plane& plane : planes) {
     if (if_local(plane, add_work) || !std::visit(is_foreign, plane)) continue;
-    for (Index group = 0; group * kRowsInGroup < own.rows.end; ++group) {
+    for (Index group = groups_of(own).begin; group < groups_of(own).end; ++group) {
       const auto sum = [&](int c) {
-        return sum_term(plane, sheets, c, rows_of_group(own, group), own.cells.size()) /
-               spacing.per_dy;
+        return sum_term(plane, sheets, c, group_of(own, group)) / spacing.per_dy;
       };
       groups[group].pulls[terms::kLowerWall].add({sum(kU), sum(kW)});
     }

@@ -14,7 +14,6 @@ struct TermSheets {
   Stencil<Real> velocity;
   std::array<Stencil<Real>, kMostScalars> scalars;
   int fields = kComponents;
-  bool in_scratch = false;
   bool on_wall = false;  // then v takes no force
 
   const Grid* grid = nullptr;
@@ -23,21 +22,20 @@ struct TermSheets {
   Index k = 0;
   Index i = 0;
 
-  // p and p_before, here and below. Valid only in sum_work, and where hold_to_ground has seepage.
-  Stencil<Real> pressures;
+  PressurePlanes<Real> pressures;  // valid only in sum_work, and where hold_to_ground has seepage
 };
 
-// Slot 0 of the scratch sheets that a stage writes.
+// The sheets that a stage writes.
 template <class Real>
 struct TermResults {
-  Real* velocity = nullptr;
-  std::array<Real*, kMostScalars> scalars{};
+  Sheet<Real> velocity = nullptr;
+  std::array<Sheet<Real>, kMostScalars> scalars{};
 };
 
 // next += step F, in each field. Reads what advance_momentum does.
 template <class Real>
 void add_term(const terms::Plane& plane, const TermSheets<Real>& sheets, double step,
-              const TermResults<Real>& next, Patch patch);
+              const TermResults<Real>& next, Patch patch, Ledger<Real>& ledger);
 
 // How one stage holds plane j to the ground.
 struct Holding {
@@ -53,8 +51,8 @@ struct Holding {
 // Gives the implicit solve the term -step rate (velocity - seepage), through `diagonals` and
 // `next`.
 template <class Real>
-void hold_to_ground(const Holding& holding, const TermSheets<Real>& sheets, Real* next,
-                    CellDiagonals<Real>& diagonals, Patch patch);
+void hold_to_ground(const Holding& holding, const TermSheets<Real>& sheets, Sheet<Real> next,
+                    CellDiagonals<Real>& diagonals, Patch patch, Ledger<Real>& ledger);
 
 // The greatest velocity at which a step like the last would hold a solid point, over that step.
 template <class Real>
@@ -63,8 +61,7 @@ double fastest_seepage(const Ground& ground, Index j, const TermSheets<Real>& sh
 
 // The sum of F on one field's fluctuation, over some of the tile's own rows.
 template <class Real>
-double sum_term(const terms::Plane& plane, const TermSheets<Real>& sheets, int field, Range rows,
-                Index cells);
+double sum_term(const terms::Plane& plane, const TermSheets<Real>& sheets, int field, Patch own);
 
 // The forces' work on the whole velocity, for each group of rows. `mean` is in the walls' frame.
 template <class Real>

@@ -6,16 +6,15 @@ namespace {
 // In vectors. Memory gives whole rows much faster than parts, so only very long ones are cut.
 constexpr Index kRowOfCutTile = 18;
 
-// A tile that is as wide as its block has the block's pitch. Any other has a vector for its near
-// margin.
-Index pitch_of(Range tile, Range block, Index vector) {
-  return tile == block ? pitch_with_ghosts(tile.size(), vector)
-                       : round_up(tile.size() + kMargin, vector) + vector;
+Index vectors_in(Range x, Index vector) { return pitch_with_ghosts(x.size(), vector) / vector; }
+
+Index deepest_tile(Index vectors) {
+  return std::min(kMostInSlot / vectors - with_margins({}).size(), kDeepestTile);
 }
 
 // Tiles begin on vector boundaries. The last may have a few cells more than its whole vectors.
 std::vector<Range> cuts_in_x(Range x, Index vector) {
-  if (pitch_of(x, x, vector) <= kLongestRow * vector) return {x};
+  if (vectors_in(x, vector) <= kLongestRow) return {x};
   const Range vectors{0, ceil_div(x.size() + kMargin, vector) - 1};
   const Index count = ceil_div(vectors.size(), kRowOfCutTile - 2);
   std::vector<Range> ranges;
@@ -55,7 +54,7 @@ Tiling::Tiling(const Box& block, const Layout& layout, int threads, Index vector
   const Index outer =
       std::ranges::count_if(in_x, [&](Range x) { return reaches_out(x, block.x, layout.in_x()); });
   Index widest = 0;
-  for (const Range x : in_x) widest = std::max(widest, pitch_of(x, block.x, vector));
+  for (const Range x : in_x) widest = std::max(widest, vectors_in(x, vector));
   const Range all{0, ceil_div(block.z.size(), kRowsInGroup)};
   groups = all.size() * std::ssize(in_x);
 
@@ -65,8 +64,8 @@ Tiling::Tiling(const Box& block, const Layout& layout, int threads, Index vector
   const bool thin_edges = threads > 1 && layout.in_z() > 1 && block.z.size() > 20 * kEdgeGroups;
   const Range middle = thin_edges ? Range{kEdgeGroups, all.end - kEdgeGroups} : all;
   std::vector<Range> in_z{{0, middle.begin}, {middle.end, all.end}};
-  const Index count = count_in_z(middle.size(), deepest_tile(widest / vector),
-                                 std::ssize(in_x) - outer, outer, threads);
+  const Index count =
+      count_in_z(middle.size(), deepest_tile(widest), std::ssize(in_x) - outer, outer, threads);
   for (Index n = 0; n < count; ++n) in_z.push_back(middle.part(n, count));
 
   std::vector<Tile> all_tiles;
@@ -78,8 +77,7 @@ Tiling::Tiling(const Box& block, const Layout& layout, int threads, Index vector
       const HaloPart needs = reaches_out(z, block.z, layout.in_z())             ? HaloPart::all
                              : reaches_out(in_x[place], block.x, layout.in_x()) ? HaloPart::across_x
                                                                                 : HaloPart::none;
-      all_tiles.push_back({z, in_x[place], pitch_of(in_x[place], block.x, vector),
-                           place * all.size() + part.begin, needs});
+      all_tiles.push_back({z, in_x[place], place * all.size() + part.begin, needs});
     }
   }
   std::ranges::stable_sort(all_tiles, {}, &Tile::needs);

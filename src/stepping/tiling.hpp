@@ -8,9 +8,13 @@
 
 namespace millrace::inline stepping {
 
+// Of the widest vectors in a slot of a sheet. A deeper tile repeats less of its neighbours' work,
+// but its sheets leave the cache.
+inline constexpr Index kMostInSlot = 1400;
+static_assert(kMostInSlot < kSlotValues<double> / kVectorValues<double>);
+
 struct Tile {
   Range z, x;
-  Index pitch = 0;        // of its scratch sheets
   Index first_group = 0;  // among the groups of rows of one of the block's planes
   HaloPart needs = HaloPart::all;
   Index number = 0;  // its place among the block's

@@ -7,7 +7,7 @@
 #define MILLRACE_FLOW_EXCESS
 #endif
 
-#include "kernels/flow/gusts-inl.hpp"
+#include "kernels/flow/room-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace millrace::inline kernels::HWY_NAMESPACE::flow {
@@ -27,18 +27,17 @@ class ExcessTerms {
 
   // What the slots of one vector share.
   struct Around {
-    Index in_now, in_older;  // its places there
+    RowPlaces row;
+    Index i;
     Vector<Real> room;
     Triple<Real> rooms_behind;  // along each axis
   };
 
-  // `pitch` is that of the scratch sheets.
-  HWY_INLINE ExcessTerms(const Excess<Real>& excess, const ImplicitRows& rows, Index pitch)
+  HWY_INLINE ExcessTerms(const Excess<Real>& excess, const ImplicitRows& rows)
       : now_(excess.now),
         older_(excess.older),
         carrier_(kScalar ? excess.carrier : excess.now),
-        has_older_(older_.here.slots[0] != now_.here.slots[0]),
-        pitch_(pitch),
+        has_older_(older_.here != now_.here),
         room_(excess.room) {
 #pragma GCC unroll 3
     for (int c = 0; c < kSlots; ++c) {
@@ -50,17 +49,10 @@ class ExcessTerms {
     }
   }
 
-  HWY_INLINE Around around(Index place) const {
-    Index in_now = place, in_older = place;
-    // Sheets in main memory may have another pitch. A row's first vector is the one before cell 0.
-    if (now_.here.pitch != pitch_ || older_.here.pitch != pitch_) {
-      const Index row = (place + kVectorValues<Real> + kMargin * pitch_) / pitch_ - kMargin;
-      in_now += row * (now_.here.pitch - pitch_);
-      in_older += row * (older_.here.pitch - pitch_);
-    }
-    const Cells<Real> cells{carrier_, 0, in_now};
-    return {in_now,
-            in_older,
+  HWY_INLINE Around around(RowPlaces row, Index i) const {
+    const Cells<Real> cells{carrier_, row, i};
+    return {row,
+            i,
             room_(cells, {}),
             {room_(cells, -along(kU)), room_(cells, -along(kV)), room_(cells, -along(kW))}};
   }
@@ -82,7 +74,7 @@ class ExcessTerms {
                            RowOfLines<Real>& row) const {
     constexpr Shift kSide = kUp > 0 ? along(kV) : -along(kV);
     constexpr Shift kFace = kUp > 0 ? along(kV) : Shift{};
-    const Cells<Real> carrier{carrier_, 0, around.in_now};
+    const Cells<Real> carrier{carrier_, around.row, around.i};
     const Vector<Real> v =
         carrier.at(kV, kScalar ? kFace : kFace - along(c)) + carrier.at(kV, kFace);
     const Vector<Real> other = kScalar              ? room_(carrier, kSide)
@@ -93,10 +85,11 @@ class ExcessTerms {
     const auto pair = [&](const Cells<Real>& cells) HWY_ATTR {
       return kScalar ? cells.at(c, kSide) + cells.at(c) : cells.at(c, kSide) - cells.at(c);
     };
-    const Vector<Real> rise = pair({now_, 0, around.in_now});
+    const Vector<Real> rise = pair({now_, around.row, around.i});
     const Vector<Real> rest =
-        has_older_ ? multiply_add(w.on_older, pair({older_, 0, around.in_older}) - rise, w.of_means)
-                   : w.of_means;
+        has_older_
+            ? multiply_add(w.on_older, pair({older_, around.row, around.i}) - rise, w.of_means)
+            : w.of_means;
     if constexpr (kScalar) row.own = negated_multiply_add(w.on_next + w.on_next, excess, row.own);
     Vector<Real>& weight = kUp > 0 ? row.upper : row.lower;
     weight = multiply_add(w.on_next, excess, weight);
@@ -106,7 +99,6 @@ class ExcessTerms {
   // Copies, which no store can change.
   const Stencil<Real> now_, older_, carrier_;
   const bool has_older_;
-  const Index pitch_;
   const Room<Real> room_;
   std::array<Side, kSlots> below_, above_;
 };

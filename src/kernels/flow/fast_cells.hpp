@@ -1,23 +1,19 @@
 // Finds the cells whose v is too fast for an explicit step.
 #pragma once
 
-#include <array>
-
 #include "kernels/flow/implicit.hpp"
 
 namespace millrace::inline kernels {
 
 // Whether some cell in a row may have a room under 1. Few have.
 enum class RowRoom : std::uint8_t { unknown, full, cramped };
-// For each row of a sheet, from the first of its widest margin.
-using RowRooms = std::array<RowRoom, kDeepestTile + 2 * kMargin>;
 
 // Flags wherever an upper face of the patch, or one just behind it, has |v| above `limit` times the
-// room of either of its cells. Returns false if there is none.
+// room of either of its cells. Returns the rows from the first with a flag to the last.
 //
 // `known` only saves time. It goes in for the plane `here`, and comes out for the plane above.
 template <class Real>
-bool flag_fast_cells(const Stencil<Real>& velocity, double limit, const RoomWeights& room,
-                     Patch patch, RowRooms& known, CellFlags& flags);
+Range flag_fast_cells(const Stencil<Real>& velocity, double limit, const RoomWeights& room,
+                      Patch patch, ByRow<RowRoom>& known, ByRow<RowFlags>& flags);
 
 }  // namespace millrace::inline kernels

@@ -64,41 +64,27 @@ struct Place {
 
   // A ghost cell gets just the place of the cell that it stands for.
   Value x(int field) const {
-    const auto index =
-        all(i) + hn::Iota(Tag(), 0) + hn::IfThenElseZero(in_row_before(), all(pitch));
+    const auto index = all(i) + hn::Iota(Tag(), 0);
     const auto inside = index - all(grid->nx) * hn::Floor(index / all(grid->nx));
     const auto moved = (inside + all(field == kU ? 0 : 0.5)) * all(grid->dx()) + all(travelled);
     return Value(hn::IfThenElse(moved < all(grid->lx), moved, moved - all(grid->lx)));
   }
   Value z(int field) const {
-    const auto of_row = [&](Index row) HWY_ATTR {
-      return all((static_cast<double>(wrap(row, grid->nz)) + (field == kW ? 0 : 0.5)) * grid->dz());
-    };
-    return Value(hn::IfThenElse(in_row_before(), of_row(k - 1), of_row(k)));
+    return Value((static_cast<double>(wrap(k, grid->nz)) + (field == kW ? 0 : 0.5)) * grid->dz());
   }
 
   // lines.from(j, k, i) points to a map's floats, from that cell on along x.
   template <class Lines>
   Value mapped(const Lines& lines, Index j) const {
-    return Value(read(starts_in(lines, j, 0, 0), 0));
+    return Value(widened(lines.from(j, k, i)));
   }
   template <class Lines>
   Value between(const Lines& lines, Index j, Index dk, Index di, double part) const {
-    const auto starts = starts_in(lines, j, dk, di);
-    const auto behind = read(starts, 0);
-    return Value(HWY_NAMESPACE::multiply_add(all(part), read(starts, 1) - behind, behind));
+    const float* const first = lines.from(j, k + dk, i + di);
+    const auto behind = widened(first);
+    return Value(HWY_NAMESPACE::multiply_add(all(part), widened(first + 1) - behind, behind));
   }
 
-  // For this row, and for the lanes of the row before.
-  template <class Lines>
-  std::array<const float*, 2> starts_in(const Lines& lines, Index j, Index dk, Index di) const {
-    return {lines.from(j, k + dk, i + di),
-            shared > 0 ? lines.from(j, k + dk - 1, i + di + pitch) : nullptr};
-  }
-  hn::Vec<Tag> read(std::array<const float*, 2> starts, Index ahead) const {
-    const auto own = widened(starts[0] + ahead);
-    return shared > 0 ? hn::IfThenElse(in_row_before(), widened(starts[1] + ahead), own) : own;
-  }
   static hn::Vec<Tag> widened(const float* values) {
     const auto floats = hn::LoadU(hn::Rebind<float, Tag>(), values);
     if constexpr (std::is_same_v<hn::TFromD<Tag>, float>)
@@ -108,16 +94,12 @@ struct Place {
   }
 
   static hn::Vec<Tag> all(auto value) { return Value(static_cast<double>(value)).lanes; }
-  hn::Mask<Tag> in_row_before() const { return hn::Iota(Tag(), 0) < all(shared); }
 
   const Grid* grid = nullptr;
   double travelled = 0;  // by the computing frame, less whole lengths of the box
   // Of the first lane, in the whole grid.
   Index k = 0;
   Index i = 0;
-  // If it is positive, so many lanes are the end of the row before, which begins `pitch` earlier.
-  Index shared = 0;
-  Index pitch = 0;
 };
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE::formula

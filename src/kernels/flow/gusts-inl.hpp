@@ -7,54 +7,11 @@
 #define MILLRACE_FLOW_GUSTS
 #endif
 
-#include "kernels/flow/implicit.hpp"
 #include "kernels/flow/lanes-inl.hpp"
 #include "kernels/flow/projection.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace millrace::inline kernels::HWY_NAMESPACE::flow {
-
-// What is left of `value` after clamping it to +-limit.
-template <class V>
-HWY_INLINE V beyond(V value, V limit) {
-  return value - hn::Min(hn::Max(value, hn::Neg(limit)), limit);
-}
-
-// The room of RoomWeights, around one plane.
-template <class Real>
-class Room {
- public:
-  HWY_INLINE explicit Room(const RoomWeights& w) : most_(all(w.most)), least_(all(w.least)) {
-#pragma GCC unroll 2
-    for (int c = kU; c <= kW; c += kW - kU) {
-      per_two_lengths_[c] = all(w.per_length.of(c) / 2);
-#pragma GCC unroll 3
-      for (int plane = 0; plane < 3; ++plane)
-        twice_means_[plane][c] = all(2 * w.means[plane].of(c));
-    }
-  }
-
-  // Of the cells at `shift`.
-  HWY_INLINE Vector<Real> operator()(const Cells<Real>& velocity, Shift shift) const {
-    return hn::Min(hn::Max(unclamped(velocity, shift), least_), all(1));
-  }
-  HWY_INLINE Vector<Real> unclamped(const Cells<Real>& velocity, Shift shift) const {
-    const auto take = [&](int c, Vector<Real> from) HWY_ATTR {
-      const Vector<Real> both = velocity.at(c, shift) + velocity.at(c, shift + along(c));
-      return negated_multiply_add(per_two_lengths_[c], hn::Abs(both + twice_means_[shift.y + 1][c]),
-                                  from);
-    };
-    return take(kW, take(kU, most_));
-  }
-
- private:
-  static constexpr Spread<Real> all{};
-
-  Vector<Real> most_, least_;
-  // Only u and w have these.
-  Triple<Real> per_two_lengths_;
-  std::array<Triple<Real>, 3> twice_means_;
-};
 
 // The term of GustWeights, in one plane.
 template <class Real>

@@ -5,10 +5,6 @@
 // part, while all that the excess reads is still in the cache.
 #pragma once
 
-#include <bit>
-#include <cstdint>
-
-#include "base/bit_sum.hpp"
 #include "kernels/flow/momentum.hpp"
 
 namespace millrace::inline kernels {
@@ -62,67 +58,20 @@ struct ImplicitRow {
 
 using ImplicitRows = std::array<ImplicitRow, kComponents>;
 
-// A set of the widest vectors of a scratch sheet, which are numbered in the order of their places.
-class CellFlags {
- public:
-  // The number of the vector that begins at cell 0 of row 0.
-  static constexpr Index kOrigin = kMargin * kLongestRow + 1;
-
-  // Between a place on a vector boundary, and that vector's number.
-  template <class Real>
-  static constexpr Index number_of(Index place) {
-    return kOrigin + place / kVectorValues<Real>;
-  }
-  template <class Real>
-  static constexpr Index place_of(Index number) {
-    return (number - kOrigin) * kVectorValues<Real>;
-  }
-
-  void set(Index number) { set_if(true, number); }
-  // Without a branch, for a condition that the processor cannot foresee.
-  void set_if(bool condition, Index number) {
-    words_[number >> 6] |= static_cast<std::uint64_t>(condition) << (number & 63);
-  }
-  // Bit n of `run` is for the vector `first` + n.
-  void set_run(Index first, std::uint64_t run) {
-    words_[first >> 6] |= run << (first & 63);
-    words_[(first >> 6) + 1] |= run >> 1 >> (63 - (first & 63));
-  }
-  bool has(Index number) const { return (words_[number >> 6] >> (number & 63) & 1) != 0; }
-  Index count() const {
-    Index count = 0;
-    for (const std::uint64_t word : words_) count += word != 0 ? std::popcount(word) : 0;
-    return count;
-  }
-  // The lowest member that is at least `from`, or `end` if none is lower than that.
-  Index next(Index from, Index end) const {
-    for (; from < end; from = (from | 63) + 1)
-      if (const std::uint64_t rest = words_[from >> 6] >> (from & 63); rest != 0)
-        return std::min(from + std::countr_zero(rest), end);
-    return end;
-  }
-  friend CellFlags operator|(CellFlags a, const CellFlags& b) {
-    for (std::size_t n = 0; n < a.words_.size(); ++n) a.words_[n] |= b.words_[n];
-    return a;
-  }
-
- private:
-  std::array<std::uint64_t, ceil_div(kOrigin + kSlotVectors, 64) + 1> words_{};
-};
-
-// The vectors of a plane whose `back` is not the band's. An excess makes it differ, and a few
-// planes higher it has the band's bits again.
+// The chunks of a plane whose `back` is not the band's. An excess makes it differ, and a few planes
+// higher it has the band's bits again.
 template <class Real>
 struct OwnBacks {
-  CellFlags vectors;
-  Real* values = nullptr;  // for each of those in turn, a widest vector for each slot
+  RowFlags* chunks = nullptr;    // from the patch's first row
+  const Real* values = nullptr;  // for each of those in turn, a chunk in each slot
+  Index count = 0;               // of the values in a slot
 };
 
 // What some cells of a plane add to `own`, each by itself.
 template <class Real>
 struct CellDiagonals {
-  CellFlags vectors;       // those in which any adds something
-  Real* values = nullptr;  // slot 0 of a scratch sheet
+  ByRow<RowFlags> chunks;  // those in which any adds something
+  Sheet<Real> values = nullptr;
 };
 
 // A plane of a *system*, which is some planes that are joined in y.
@@ -140,11 +89,12 @@ struct ImplicitPlane {
 // What the excess of a plane is made of.
 template <class Real>
 struct Excess {
-  CellFlags vectors;  // those with a fast face: the plane's own two, or the one below them
+  // The chunks with a fast face: the plane's own two, or the one below them.
+  const ByRow<RowFlags>& chunks;
   Stencil<Real> now;
   Stencil<Real> older;    // `now` again in a first stage
   Stencil<Real> carrier;  // the velocity's `now`
-  RoomWeights room;
+  const RoomWeights& room;
 };
 
 // The plane below, once it is eliminated. A system's first plane has none, and so no `rows`.
@@ -154,16 +104,18 @@ struct EliminatedPlane {
   OwnBacks<Real> backs;
 };
 
-// The two halves of the solve replace r, in `next`, by the solution. Each returns the bits of all
-// that it wrote there, less those of all that it wrote over.
+// The two halves of the solve replace r, in `next`, by the solution.
 //
-// The first half goes up the system. It fills `backs`, whose `values` need room for the vectors of
+// The first half goes up the system. It fills `backs`, whose `values` need room for the chunks of
 // the excess, of the diagonals and of the backs below.
 template <class Real>
-BitSum<Real> eliminate_plane(const ImplicitPlane<Real>& plane, const Excess<Real>& excess,
-                             const EliminatedPlane<Real>& below, OwnBacks<Real>& backs);
-// The second half goes down. The system's last plane needs it only if the band goes on to a wall.
+void eliminate_plane(const ImplicitPlane<Real>& plane, const Excess<Real>& excess,
+                     const EliminatedPlane<Real>& below, OwnBacks<Real>& backs,
+                     Ledger<Real>& ledger);
+// The second half goes down, and retires the backs. It does only that where `above` is null, as in
+// a system's last plane unless the band goes on to a wall.
 template <class Real>
-BitSum<Real> substitute_plane(const ImplicitPlane<Real>& plane, const OwnBacks<Real>& backs);
+void substitute_plane(const ImplicitPlane<Real>& plane, const OwnBacks<Real>& backs,
+                      Ledger<Real>& ledger);
 
 }  // namespace millrace::inline kernels

@@ -69,6 +69,12 @@ HWY_INLINE Vector<Real> load_shifted(const Real* aligned, int by) {
   return load(aligned + by);
 }
 
+// What is left of `value` after clamping it to +-limit.
+template <class V>
+HWY_INLINE V beyond(V value, V limit) {
+  return value - hn::Min(hn::Max(value, hn::Neg(limit)), limit);
+}
+
 template <class V>
 HWY_INLINE double largest_lane(V value) {
   return hn::GetLane(hn::MaxOfLanes(hn::DFromV<V>(), value));
@@ -127,7 +133,7 @@ class LineSum {
   Vector<Real> parts_[kParts];
 };
 
-// Writes over values, and keeps count of how that changes the sum of their bits.
+// Writes over values in main memory, and keeps count of how that changes the sum of their bits.
 template <class Real>
 class Overwriter {
  public:
@@ -162,61 +168,10 @@ HWY_INLINE bool begins_cache_line(Index i) {
   return kLanes<Real> == kVectorValues<Real> || i % kVectorValues<Real> == 0;
 }
 
-// A vector of cells of a plane, and what lies around them.
-template <class Real, bool kInScratch = false>
-struct Cells {
-  HWY_INLINE Vector<Real> at(int slot, Shift shift = {}) const {
-    const Sheet<Real>& sheet = shift.y < 0   ? planes.below
-                               : shift.y > 0 ? planes.above
-                                             : planes.here;
-    const Real* const first =
-        kInScratch ? sheet.slots[0] + slot * kSlotValues<Real> : sheet.slots[slot];
-    return load_shifted(first + (row + shift.z) * planes.here.pitch + i, shift.x);
-  }
-  // A velocity component on the cells' far faces, and its change across them.
-  HWY_INLINE Vector<Real> ahead(int component) const { return at(component, along(component)); }
-  HWY_INLINE Vector<Real> across(int component) const { return ahead(component) - at(component); }
-
-  HWY_INLINE Vector<Real> divergence(const Triple<Real>& per_length) const {
-    return multiply_add(across(kW), per_length[kW],
-                        multiply_add(across(kV), per_length[kV], across(kU) * per_length[kU]));
-  }
-
-  Stencil<Real> planes;
-  Index row = 0;
-  Index i = 0;
-};
-
-template <class Real>
-HWY_INLINE Vector<Real> bend_at(const BendSheets<Real>& sheets, int slot, Index row, Index i) {
-  const Spread<Real> all;
-  const Vector<Real> second = load(sheets.second.line(slot, row) + i);
-  return multiply_add(all(sheets.on_third), load(sheets.third.line(slot, row) + i) - second,
-                      all(sheets.on_first) * (load(sheets.first.line(slot, row) + i) - second));
-}
-
 template <class Real>
 HWY_INLINE Triple<Real> per_cell_length(const Spacing& spacing, double scale = 1) {
   const Spread<Real> all;
   return {all(scale * spacing.per_dx), all(scale * spacing.per_dy), all(scale * spacing.per_dz)};
-}
-
-// The cells of a row, from the start of its first vector. No margin is wider than four cells. A
-// vector that two rows share goes with the later one.
-template <class Real>
-constexpr Range vectors_of(Patch patch, Index row) {
-  const Index first = patch.cells.begin < 0 ? -std::max<Index>(kLanes<Real>, 4) : 0;
-  return {first, row + 1 < patch.rows.end ? std::min(patch.cells.end, patch.pitch + first)
-                                          : patch.cells.end};
-}
-
-// Calls body(row, i) once for each aligned vector that meets the patch.
-template <class Real, class Body>
-HWY_INLINE void for_each_vector(Patch patch, const Body& body) {
-  for (Index row = patch.rows.begin; row < patch.rows.end; ++row) {
-    const Range cells = vectors_of<Real>(patch, row);
-    for (Index i = cells.begin; i < cells.end; i += kLanes<Real>) body(row, i);
-  }
 }
 
 // Calls body(i, inside) for each vector of a line of `count` cells, and a few more, so that each
@@ -231,13 +186,6 @@ HWY_INLINE void along_line(Index count, const Body& body) {
     const auto mask = hn::FirstN(LanesOf<Real>(), std::max<Index>(count - i, 0));
     body(i, [mask](Vector<Real> value) HWY_ATTR { return hn::IfThenElseZero(mask, value); });
   }
-}
-
-// Calls body(rows, group) for each group of a tile's rows.
-template <class Body>
-HWY_INLINE void for_each_group(Range rows, const Body& body) {
-  for (Index first = rows.begin, group = 0; first < rows.end; first += kRowsInGroup, ++group)
-    body(Range{first, std::min(first + kRowsInGroup, rows.end)}, group);
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE::flow

@@ -4,7 +4,7 @@
 #define HWY_TARGET_INCLUDE "kernels/flow/measure.cpp"
 #include <hwy/foreach_target.h>
 // foreach_target.h comes first.
-#include "kernels/flow/lanes-inl.hpp"
+#include "kernels/flow/sheets-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace millrace::inline kernels::HWY_NAMESPACE {
@@ -33,16 +33,17 @@ HWY_FLATTEN void measure_groups(const Stencil<Real>& velocity, const MeansAround
   const Vector<Real> per_dz2 = per_length[kW] * per_length[kW];
   const Stencil<Real> planes = velocity;
 
-  for_each_group(own.rows, [&](Range rows, Index group) HWY_ATTR {
+  for_each_group(own, [&](Range rows, Index group) HWY_ATTR {
     LineSum<Real> departure;
     LineSum<Real> squared_departure;
     LineSum<Real> squared_gradient;
     LineSum<Real> squared_v;
     Vector<Real> divergence = all(0);
     Vector<Real> steepest = all(0);
-    for (Index row = rows.begin; row < rows.end; ++row) {
+    for (Index k = rows.begin; k < rows.end; ++k) {
+      const RowPlaces row = own.around(k);
       along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
-        const Cells<Real> cells{planes, row, i};
+        const OwnCells<Real> cells{planes, row, i};
         const auto change = [&](int c, Shift to) HWY_ATTR { return cells.at(c, to) - cells.at(c); };
         const auto with_v = [&](Vector<Real> sum, Vector<Real> v)
                                 HWY_ATTR { return multiply_add(v_height * v, v, sum); };
@@ -83,28 +84,30 @@ void measure_plane(const Stencil<Real>& velocity, const MeansAround& means, cons
 
 template <class Real>
 HWY_FLATTEN void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean,
-                           const Stencil<Real>& pressures, double scale, const Spacing& spacing,
-                           Patch own, CellBends* groups) {
+                           const PressurePlanes<Real>& pressures, double scale,
+                           const Spacing& spacing, Patch own, CellBends* groups) {
   const Spread<Real> all;
   const BendSheets<Real> sheets = velocity;
-  const Stencil<Real> planes = pressures;
+  const PressurePlanes<Real> planes = pressures;
   const Triple<Real> per_gap{all(scale * spacing.per_dx), all(scale * spacing.per_gap),
                              all(scale * spacing.per_dz)};
   const Vector<Real> v_height = all(spacing.per_dy / spacing.per_gap);
   const auto squared = [&](Vector<Real> u, Vector<Real> v, Vector<Real> w)
                            HWY_ATTR { return multiply_add(v_height * v, v, squares(u, w)); };
-  for_each_group(own.rows, [&](Range rows, Index group) HWY_ATTR {
+  for_each_group(own, [&](Range rows, Index group) HWY_ATTR {
     LineSum<Real> of_velocity;
     LineSum<Real> of_pressure;
-    for (Index row = rows.begin; row < rows.end; ++row) {
+    for (Index k = rows.begin; k < rows.end; ++k) {
+      const RowPlaces row = own.around(k);
       along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
-        const Cells<Real> cells{planes, row, i};
-        const Vector<Real> change = cells.at(0) - cells.at(1);
+        const auto change = [&](Shift shift) HWY_ATTR {
+          return pressure_at(planes, 0, k, i, shift) - pressure_at(planes, 1, k, i, shift);
+        };
         Triple<Real> bend, push;
 #pragma GCC unroll 3
         for (int c = 0; c < kComponents; ++c) {
-          bend[c] = bend_at(sheets, c, row, i) + all(of_mean.of(c));
-          push[c] = per_gap[c] * (change - (cells.at(0, -along(c)) - cells.at(1, -along(c))));
+          bend[c] = bend_at(sheets, c, row.here + i) + all(of_mean.of(c));
+          push[c] = per_gap[c] * (change({}) - change(-along(c)));
         }
         of_velocity.add(inside(squared(bend[kU], bend[kV], bend[kW])));
         of_pressure.add(inside(squared(push[kU], push[kV], push[kW])));
@@ -120,12 +123,13 @@ HWY_FLATTEN void sum_drift(const Stencil<Real>& velocity, Horizontal mean, const
   const Spread<Real> all;
   const Triple<Real> per_length = per_cell_length<Real>(spacing, 0.5);
   const Stencil<Real> planes = velocity;
-  for_each_group(own.rows, [&](Range rows, Index group) HWY_ATTR {
+  for_each_group(own, [&](Range rows, Index group) HWY_ATTR {
     LineSum<Real> u;
     LineSum<Real> w;
-    for (Index row = rows.begin; row < rows.end; ++row) {
+    for (Index k = rows.begin; k < rows.end; ++k) {
+      const RowPlaces row = own.around(k);
       along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
-        const Cells<Real, true> cells{planes, row, i};
+        const OwnCells<Real> cells{planes, row, i};
         const Vector<Real> half_divergence = cells.divergence(per_length);
         u.add(inside(half_divergence * (cells.at(kU) + cells.ahead(kU) + all(2 * mean.u))));
         w.add(inside(half_divergence * (cells.at(kW) + cells.ahead(kW) + all(2 * mean.w))));
@@ -150,8 +154,9 @@ void measure_plane(const Stencil<Real>& velocity, const MeansAround& means, cons
 MILLRACE_IN_BOTH_PRECISIONS(measure_plane);
 
 template <class Real>
-void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean, const Stencil<Real>& pressures,
-               double scale, const Spacing& spacing, Patch own, CellBends* groups) {
+void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean,
+               const PressurePlanes<Real>& pressures, double scale, const Spacing& spacing,
+               Patch own, CellBends* groups) {
   MILLRACE_CHOSEN(sum_bends<Real>)(velocity, of_mean, pressures, scale, spacing, own, groups);
 }
 MILLRACE_IN_BOTH_PRECISIONS(sum_bends);

@@ -46,14 +46,15 @@ struct CellBends {
   }
 };
 
-// `pressures` has p and p_before in two slots, and is read one cell back each way. The pressure's
-// bend is `scale` times the gradient of their difference.
+// The pressures are read one cell back each way. Their bend is `scale` times the gradient of their
+// difference.
 template <class Real>
-void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean, const Stencil<Real>& pressures,
-               double scale, const Spacing& spacing, Patch own, CellBends* groups);
+void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean,
+               const PressurePlanes<Real>& pressures, double scale, const Spacing& spacing,
+               Patch own, CellBends* groups);
 
 // Sums the divergence times the velocity at the cells' centres: the momentum that advection makes
-// out of nothing while the velocity has a divergence. It takes scratch sheets.
+// out of nothing while the velocity has a divergence.
 template <class Real>
 void sum_drift(const Stencil<Real>& velocity, Horizontal mean, const Spacing& spacing, Patch own,
                Horizontal* groups);

@@ -5,6 +5,8 @@
 
 namespace millrace::inline kernels {
 
+class Fetcher;
+
 // A pressure of newer p + older p_before + curved times their curvature.
 struct PressureGuess {
   double newer = 1;
@@ -57,36 +59,20 @@ struct MomentumWeights {
   const AtHeight& of(int component) const { return component == kV ? face : centre; }
 };
 
-// The first stage of a sweep reads main memory. Its pressure has p and p_before in two slots, from
-// which it takes its own guess, and leaves those of the later stages in `guessed`. A later stage's
-// `now` and pressure are scratch sheets, with its guess in slot 0. `next` is always one.
 template <class Real>
 struct MomentumSheets {
   Stencil<Real> now;
   // Empty in a step's first stage; `below` and `above` are given only in the band.
   Stencil<Real> older;
-  Stencil<Real> pressure;  // `above` is not read
+  Stencil<Real> pressure;  // the stage's guess; `above` is not read
   Sheet<Real> next;
-  Sheet<Real> guessed;
-  std::array<PressureGuess, kMostStages> guesses{};  // for each stage, given only to the first
-  CurvatureWeights curvature;                        // likewise given only to the first
-  bool in_scratch = false;
+  bool is_third = false;  // of its sweep
 };
 
-// What advance_momentum is asked to sum. It may know less: it sums only where all sheets have
-// one pitch, and not in a later stage that reads main memory.
-enum class Summed : std::uint8_t { nothing, results_and_pressure, inputs_too };
-
+// Reads `now` one cell each way, and on the edges between two of them. It retires the patch's rows
+// of the pressure and of `older`, and in a third stage those of `now`.
 template <class Real>
-struct MomentumBits {
-  KnownBits<Real> next;
-  KnownBits<Real> pressure;    // `guessed`, or in a later stage `pressure.here`
-  KnownBits<Real> now, older;  // their `here`
-};
-
-// Reads `now` one cell each way, and on the edges between two of them.
-template <class Real>
-MomentumBits<Real> advance_momentum(const MomentumSheets<Real>& sheets,
-                                    const MomentumWeights& weights, Patch patch, Summed summed);
+void advance_momentum(const MomentumSheets<Real>& sheets, const MomentumWeights& weights,
+                      Patch patch, Ledger<Real>& ledger, Fetcher& fetcher);
 
 }  // namespace millrace::inline kernels

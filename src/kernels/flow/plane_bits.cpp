@@ -74,27 +74,6 @@ HWY_FLATTEN BitSum<Real> plane_bits(const BasicView<Real>& array, Index j,
   return wide.total() + narrow.total();
 }
 
-template <class Real>
-HWY_FLATTEN FramedBits<Real> framed_bits(const BasicView<Real>& array, Index j, const Box& inner,
-                                         const Box& outer) {
-  const Index stride = array.stride_z, count = inner.x.size();
-  const Index before = inner.x.begin - outer.x.begin, after = outer.x.end - inner.x.end;
-  Bits<Real> cells, rows;
-  NarrowBits<Real> sides;
-  const auto add_rows = [&](Range z) HWY_ATTR {
-    add_lines(&array(j, z.begin, outer.x.begin), stride, z.size(), outer.x.size(), rows);
-  };
-  add_rows({outer.z.begin, inner.z.begin});
-  const Real* line = &array(j, inner.z.begin, inner.x.begin);
-  for (Index left = inner.z.size(); left > 0; --left, line += stride) {
-    sides.add_before(line, 0, 1, before);
-    add_lines(line, 0, 1, count, cells);
-    sides.add(line + count, 0, 1, after);
-  }
-  add_rows({inner.z.end, outer.z.end});
-  return {cells.total(), rows.total() + sides.total()};
-}
-
 }  // namespace millrace::inline kernels::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -106,13 +85,6 @@ BitSum<Real> plane_bits(const BasicView<Real>& array, Index j, std::span<const B
   return MILLRACE_CHOSEN(plane_bits<Real>)(array, j, boxes);
 }
 MILLRACE_IN_BOTH_PRECISIONS(plane_bits);
-
-template <class Real>
-FramedBits<Real> framed_bits(const BasicView<Real>& array, Index j, const Box& inner,
-                             const Box& outer) {
-  return MILLRACE_CHOSEN(framed_bits<Real>)(array, j, inner, outer);
-}
-MILLRACE_IN_BOTH_PRECISIONS(framed_bits);
 
 }  // namespace millrace::inline kernels
 #endif

@@ -19,9 +19,4 @@ struct FramedBits {
   BitSum<Real> frame = 0;  // the rest of the outer box
 };
 
-// The same for a box and the frame around it, in one pass. The frame is one to four cells wide.
-template <class Real>
-FramedBits<Real> framed_bits(const BasicView<Real>& array, Index j, const Box& inner,
-                             const Box& outer);
-
 }  // namespace millrace::inline kernels

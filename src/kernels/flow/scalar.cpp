@@ -6,25 +6,31 @@
 #define HWY_TARGET_INCLUDE "kernels/flow/scalar.cpp"
 #include <hwy/foreach_target.h>
 // foreach_target.h comes first.
-#include "kernels/flow/lanes-inl.hpp"
+#include "kernels/flow/sheets-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace millrace::inline kernels::HWY_NAMESPACE {
 
 using namespace flow;
 
-template <class Real, bool kInScratch, bool kHasOlder, bool kInBand>
-HWY_FLATTEN void advance_scalar_patch(const ScalarSheets<Real>& given,
-                                      const MomentumWeights& weights, Patch patch,
-                                      ScalarDrift* drift) {
+template <class Real>
+HWY_INLINE Triple<Real> advection_of(const MomentumWeights& w) {
+  const Spread<Real> all;
+  return {all(2 * w.advect_x), all(2 * w.centre.advect_y), all(2 * w.advect_z)};
+}
+
+template <class Real, bool kHasOlder, bool kInBand, bool kIsThird>
+HWY_FLATTEN void advance_scalar_rows(const ScalarSheets<Real>& given,
+                                     const MomentumWeights& weights, Patch patch,
+                                     Ledger<Real>& ledger) {
   const ScalarSheets<Real> sheets = given;
   const Spread<Real> all;
   const MomentumWeights w = weights;
-  const Triple<Real> advect{all(2 * w.advect_x), all(2 * w.centre.advect_y), all(2 * w.advect_z)};
-  const auto advance = [&](Index row, Index i) HWY_ATTR __attribute__((always_inline)) {
-    const Cells<Real, kInScratch> velocity{sheets.velocity, row, i};
-    const Cells<Real, kInScratch> now{sheets.now, row, i};
-    const Cells<Real> older{sheets.older, row, i};
+  const Triple<Real> advect = advection_of<Real>(w);
+  Writer<Real> writer(ledger);
+  for_each_vector<Real>(patch, [&](Index, RowPlaces row, Index i) HWY_ATTR {
+    const Cells<Real> velocity{sheets.velocity, row, i};
+    const Cells<Real> now{sheets.now, row, i}, older{sheets.older, row, i};
     const Vector<Real> c = now.at(0);
     Vector<Real> change = negated_multiply_add(all(2 * w.shear[kU].ahead), velocity.ahead(kV),
                                                all(2 * w.shear[kU].behind) * velocity.at(kV));
@@ -44,40 +50,43 @@ HWY_FLATTEN void advance_scalar_patch(const ScalarSheets<Real>& given,
       change =
           multiply_add(all(w.centre.older.ahead), older.at(0, along(kV)) - older.at(0), change);
     }
-    if constexpr (!kInScratch) {
-      const Sheet<Real>& above = sheets.now.above;
-      fetch(above.line(0, row) + (above.slots[0] - sheets.now.here.slots[0]) + i);
-    }
-    store(c + change, sheets.next.slots[0] + patch.place(row, i));
-  };
-  if (!kInScratch || drift == nullptr) return for_each_vector<Real>(patch, advance);
-
-  for_each_group(patch.rows, [&](Range rows, Index group) HWY_ATTR {
-    LineSum<Real> made;
-    LineSum<Real> made_of_one;
-    for (Index row = rows.begin; row < rows.end; ++row) {
-      along_line<Real>(patch.cells.size(), [&](Index i, auto inside) HWY_ATTR {
-        const Vector<Real> half = Cells<Real, true>{sheets.velocity, row, i}.divergence(advect);
-        made.add(inside(half * Cells<Real, true>{sheets.now, row, i}.at(0)));
-        made_of_one.add(inside(half));
-        advance(row, i);
-      });
-    }
-    drift[group] = {2 * made.total(), 2 * made_of_one.total()};
+    if constexpr (kHasOlder) writer.retire(older.at(0));
+    if constexpr (kIsThird) writer.retire(c);
+    writer.put(c + change, sheets.next + row.here + i);
   });
 }
 
 template <class Real>
 void advance_scalar(const ScalarSheets<Real>& sheets, const MomentumWeights& weights, Patch patch,
-                    ScalarDrift* drift) {
-  const bool in_band = !sheets.older.below.empty();
-  const auto advance = sheets.older.here.empty() ? advance_scalar_patch<Real, false, false, false>
-                       : sheets.in_scratch
-                           ? (in_band ? advance_scalar_patch<Real, true, true, true>
-                                      : advance_scalar_patch<Real, true, true, false>)
-                           : (in_band ? advance_scalar_patch<Real, false, true, true>
-                                      : advance_scalar_patch<Real, false, true, false>);
-  advance(sheets, weights, patch, drift);
+                    Ledger<Real>& ledger) {
+  const bool in_band = sheets.older.below != nullptr;
+  const auto advance = sheets.older.here == nullptr ? advance_scalar_rows<Real, false, false, false>
+                       : sheets.is_third
+                           ? (in_band ? advance_scalar_rows<Real, true, true, true>
+                                      : advance_scalar_rows<Real, true, false, true>)
+                           : (in_band ? advance_scalar_rows<Real, true, true, false>
+                                      : advance_scalar_rows<Real, true, false, false>);
+  advance(sheets, weights, patch, ledger);
+}
+
+template <class Real>
+HWY_FLATTEN void sum_scalar_drift(const ScalarSheets<Real>& given, const MomentumWeights& weights,
+                                  Patch own, ScalarDrift* groups) {
+  const ScalarSheets<Real> sheets = given;
+  const Triple<Real> advect = advection_of<Real>(weights);
+  for_each_group(own, [&](Range rows, Index group) HWY_ATTR {
+    LineSum<Real> made;
+    LineSum<Real> made_of_one;
+    for (Index k = rows.begin; k < rows.end; ++k) {
+      const RowPlaces row = own.around(k);
+      along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
+        const Vector<Real> half = OwnCells<Real>{sheets.velocity, row, i}.divergence(advect);
+        made.add(inside(half * OwnCells<Real>{sheets.now, row, i}.at(0)));
+        made_of_one.add(inside(half));
+      });
+    }
+    groups[group] = {2 * made.total(), 2 * made_of_one.total()};
+  });
 }
 
 template <class Real>
@@ -85,17 +94,18 @@ HWY_FLATTEN void measure_bend(const BendSheets<Real>& given, const Spacing& spac
                               ScalarBend* groups) {
   const BendSheets<Real> sheets = given;
   const Triple<Real> per_length = per_cell_length<Real>(spacing);
-  for_each_group(own.rows, [&](Range rows, Index group) HWY_ATTR {
+  for_each_group(own, [&](Range rows, Index group) HWY_ATTR {
     LineSum<Real> sum;
     LineSum<Real> squares;
     LineSum<Real> squared_gradient;
     for (Index row = rows.begin; row < rows.end; ++row) {
-      const Real* second = sheets.second.line(0, row);
+      const RowPlaces places = own.around(row);
+      const Real* second = sheets.second + places.here;
       along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
         const Vector<Real> here = load(second + i);
-        const Vector<Real> bend = inside(bend_at(sheets, 0, row, i));
+        const Vector<Real> bend = inside(bend_at(sheets, 0, places.here + i));
         const Vector<Real> in_x = per_length[kU] * (here - load(second + i - 1));
-        const Vector<Real> in_z = per_length[kW] * (here - load(second + i - sheets.second.pitch));
+        const Vector<Real> in_z = per_length[kW] * (here - load(sheets.second + places.behind + i));
         sum.add(bend);
         squares.add(bend * bend);
         squared_gradient.add(inside(multiply_add(in_x, in_x, in_z * in_z)));
@@ -107,13 +117,14 @@ HWY_FLATTEN void measure_bend(const BendSheets<Real>& given, const Spacing& spac
 
 template <class Real>
 HWY_FLATTEN BitSum<Real> deliver_scalar(Sheet<Real> scalar, Patch own, const BasicView<Real>& to,
-                                        ScalarSurvey* groups) {
+                                        ScalarSurvey* groups, Ledger<Real>& ledger) {
+  Writer<Real> writer(ledger);
   Bits<Real> bits;
-  for_each_group(own.rows, [&](Range rows, Index group) HWY_ATTR {
+  for_each_group(own, [&](Range rows, Index group) HWY_ATTR {
     LineSum<Real> sum;
     LineSum<Real> squares;
     for (Index row = rows.begin; row < rows.end; ++row) {
-      const Real* from = scalar.line(0, row);
+      const Real* from = scalar + own.places[row];
       Real* const line = to.first + row * to.stride_z;
       along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
         const Vector<Real> value = inside(load(from + i));
@@ -122,6 +133,7 @@ HWY_FLATTEN BitSum<Real> deliver_scalar(Sheet<Real> scalar, Patch own, const Bas
         bits.add(value);
         hn::Stream(value, LanesOf<Real>(), line + i);
       });
+      writer.retire_row(from, 1, own);
     }
     groups[group] = {sum.total(), squares.total()};
   });
@@ -154,10 +166,17 @@ namespace millrace::inline kernels {
 
 template <class Real>
 void advance_scalar(const ScalarSheets<Real>& sheets, const MomentumWeights& weights, Patch patch,
-                    ScalarDrift* drift) {
-  MILLRACE_CHOSEN(advance_scalar<Real>)(sheets, weights, patch, drift);
+                    Ledger<Real>& ledger) {
+  MILLRACE_CHOSEN(advance_scalar<Real>)(sheets, weights, patch, ledger);
 }
 MILLRACE_IN_BOTH_PRECISIONS(advance_scalar);
+
+template <class Real>
+void sum_scalar_drift(const ScalarSheets<Real>& sheets, const MomentumWeights& weights, Patch own,
+                      ScalarDrift* groups) {
+  MILLRACE_CHOSEN(sum_scalar_drift<Real>)(sheets, weights, own, groups);
+}
+MILLRACE_IN_BOTH_PRECISIONS(sum_scalar_drift);
 
 template <class Real>
 void measure_bend(const BendSheets<Real>& sheets, const Spacing& spacing, Patch own,
@@ -168,8 +187,8 @@ MILLRACE_IN_BOTH_PRECISIONS(measure_bend);
 
 template <class Real>
 BitSum<Real> deliver_scalar(Sheet<Real> scalar, Patch own, const BasicView<Real>& to,
-                            ScalarSurvey* groups) {
-  return MILLRACE_CHOSEN(deliver_scalar<Real>)(scalar, own, to, groups);
+                            ScalarSurvey* groups, Ledger<Real>& ledger) {
+  return MILLRACE_CHOSEN(deliver_scalar<Real>)(scalar, own, to, groups, ledger);
 }
 MILLRACE_IN_BOTH_PRECISIONS(deliver_scalar);
 

@@ -7,14 +7,13 @@
 
 namespace millrace::inline kernels {
 
-// The first stage of a sweep reads main memory, and later ones scratch sheets.
 template <class Real>
 struct ScalarSheets {
   Stencil<Real> velocity;
   Stencil<Real> now;
   Stencil<Real> older;  // as in MomentumSheets
   Sheet<Real> next;
-  bool in_scratch = false;
+  bool is_third = false;  // of its sweep
 };
 
 // Sums over cells. Advection of the fluctuation makes `made` out of nothing while the velocity has
@@ -30,11 +29,15 @@ struct ScalarDrift {
 };
 
 // As advance_momentum does for u, with no pressure. A side's inflow is twice the one velocity on
-// it. Reads `now` one cell each way. If `drift` is given, the stage is a later one and the patch is
-// the tile's own, and it gets an entry for each group of rows.
+// it. Reads `now` one cell each way, and retires what advance_momentum does.
 template <class Real>
 void advance_scalar(const ScalarSheets<Real>& sheets, const MomentumWeights& weights, Patch patch,
-                    ScalarDrift* drift);
+                    Ledger<Real>& ledger);
+
+// For each group of rows.
+template <class Real>
+void sum_scalar_drift(const ScalarSheets<Real>& sheets, const MomentumWeights& weights, Patch own,
+                      ScalarDrift* groups);
 
 // Sums over cells.
 struct ScalarBend {
@@ -67,7 +70,7 @@ struct ScalarSurvey {
 // As deliver_plane does. `to` begins at the tile's first cell.
 template <class Real>
 BitSum<Real> deliver_scalar(Sheet<Real> scalar, Patch own, const BasicView<Real>& to,
-                            ScalarSurvey* groups);
+                            ScalarSurvey* groups, Ledger<Real>& ledger);
 
 template <class Real>
 struct ShiftBits {

@@ -1,9 +1,9 @@
 // What the flow kernels work on: fluctuations about the planes' means, as doubles or floats.
 //
-// A *tile* is a part of a block that is whole in y. A *sheet* is one plane of a tile, with a margin
-// of neighbouring cells, for a few fields, each in a *slot*. Rows and cells count from the tile's
-// first, which is aligned to the widest vector. Kernels work on whole vectors, so cells beside the
-// patch that they are given may be read, and may be left holding anything.
+// A *tile* is a part of a block that is whole in y. A *sheet* is scratch for one plane of a tile,
+// with a margin of neighbouring cells, for a few fields, each in a *slot*. Rows and cells count
+// from the tile's first. A row begins with its widest margin, on a vector boundary. Kernels write
+// whole rows, so the cells beside a patch may be left holding anything.
 #pragma once
 
 #include "base/bit_sum.hpp"
@@ -12,27 +12,85 @@
 
 namespace millrace::inline kernels {
 
-template <class Real>
-struct Sheet {
-  std::array<Real*, kComponents> slots{};
-  Index pitch = 0;  // from one row to the next
+inline constexpr Index kMostStages = 3;  // in a sweep
+// The widest margin, in x and in z. The far side has one more row and cell, for the velocity on the
+// last cell's far face.
+inline constexpr Index kMargin = kMostStages;
 
-  Real* line(int slot, Index row) const { return slots[slot] + row * pitch; }
-  bool empty() const { return slots[0] == nullptr; }
-  Sheet from_row(Index row) const {
-    const auto from = [&](int slot) { return slots[slot] != nullptr ? line(slot, row) : nullptr; };
-    return {{from(0), from(1), from(2)}, pitch};
-  }
-};
+constexpr Range with_margins(Range own, Index margin = kMargin) {
+  return {own.begin - margin, own.end + margin + 1};
+}
+
+// A row is a whole number of *chunks*. A chunk is a vector of the kernels that run, or 32 bytes if
+// that is more. No result depends on its size.
+template <class Real>
+Index chunk_values();
+
+inline constexpr Index kLongestRow = 32;  // in the widest vectors
+inline constexpr Index kDeepestTile = 160;
+// Slots are a constant distance apart, which spares the kernels their addresses.
+template <class Real>
+inline constexpr Index kSlotValues = kVectorValues<Real>*(4096 + 21);
+
+// Cell 0 of slot 0, to which a Patch gives the rows' places. Only a Ledger, or a kernel's Writer,
+// can change a sheet.
+template <class Real>
+using Sheet = const Real*;
 
 // A plane and its neighbours in y.
 template <class Real>
 struct Stencil {
-  Stencil from_row(Index row) const {
-    return {below.from_row(row), here.from_row(row), above.from_row(row)};
+  Sheet<Real> below = nullptr, here = nullptr, above = nullptr;
+};
+
+// The places of a row and of its neighbours, in any sheet.
+struct RowPlaces {
+  Index behind = 0, here = 0, ahead = 0;
+};
+
+// Part of a sheet.
+struct Patch {
+  RowPlaces around(Index row) const { return {places[row - 1], places[row], places[row + 1]}; }
+  Range whole_row() const { return {-kMargin, width - kMargin}; }
+  Patch with_rows(Range others) const { return {others, cells, width, places}; }
+
+  Range rows, cells;
+  Index width = 0;  // of a whole row
+  // By row. A sheet may hold only the last few, each in the place of an earlier one.
+  const Index* places = nullptr;
+};
+
+// The account of the bits in one thread's sheets. Whatever writes a value enters its bits, and its
+// last reader takes them off again. So a bit that flips in between is left over.
+template <class Real>
+class Ledger {
+ public:
+  void enter(BitSum<Real> growth) { balance_ += growth; }
+  // While no value is waiting.
+  bool is_sound() const { return balance_ == 0; }
+
+  void add(const Real& cell, Real more) {
+    balance_ += bits_of<Real>(cell + more) - bits_of(cell);
+    const_cast<Real&>(cell) += more;
+  }
+  // Calls body(line), which may change those cells.
+  template <class Body>
+  void change(const Real* line, Range cells, const Body& body) {
+    balance_ -= bit_sum(line + cells.begin, cells.size());
+    body(const_cast<Real*>(line));
+    balance_ += bit_sum(line + cells.begin, cells.size());
   }
 
-  Sheet<Real> below, here, above;
+ private:
+  BitSum<Real> balance_ = 0;
+};
+
+// One plane of p and of p_before in main memory, from a tile's first cell.
+template <class Real>
+struct PressurePlanes {
+  std::array<const Real*, 2> first{};
+  Index pitch = 0;
+  Index below = 0;  // from a cell to the one below it, or to itself on the wall
 };
 
 // The *bend* is the second derivative in time, times the step squared. From the inputs of a step's
@@ -44,70 +102,33 @@ struct BendSheets {
   double on_third = 0;
 };
 
-// Part of a scratch sheet. The end of one row may share a vector with the start of the next, but
-// only if the tile is as wide as its block, whose rows then do the same.
-struct Patch {
-  Index place(Index row, Index i) const { return row * pitch + i; }
-  // The patch as one long row, with all that lies between its rows, which a kernel takes faster. It
-  // stays as it is if one of the sheets that the kernel reads has another pitch.
-  template <class... Real>
-  Patch joined_for(const Sheet<Real>&... sheets) const {
-    if (((!sheets.empty() && sheets.pitch != pitch) || ...)) return *this;
-    return {{rows.begin, rows.begin + 1}, {cells.begin, place(rows.size() - 1, cells.end)}, pitch};
-  }
-  // The places from the start of its first widest vector to the end of its last.
-  template <class Real>
-  Range whole_vectors() const {
-    return {place(rows.begin, cells.begin < 0 ? -kVectorValues<Real> : 0),
-            place(rows.end - 1, round_up(cells.end, kVectorValues<Real>))};
+// A bit for each chunk of a row.
+using RowFlags = std::uint64_t;
+
+// A T for each row that a sheet can have, and one more each way.
+template <class T>
+class ByRow {
+ public:
+  T& operator[](Index row) { return values_[row + kMargin + 1]; }
+  const T& operator[](Index row) const { return values_[row + kMargin + 1]; }
+  void fill(Range rows, T value) {
+    for (Index row = rows.begin; row < rows.end; ++row) (*this)[row] = value;
   }
 
-  Range rows, cells;
-  Index pitch = 0;
+ private:
+  std::array<T, kDeepestTile + 2 * kMargin + 3> values_{};
 };
-
-// The bits of the same run of places in some slots of a scratch sheet, which a kernel had at hand.
-template <class Real>
-struct KnownBits {
-  Range places;  // empty if none are known
-  BitSum<Real> sum = 0;
-};
-
-inline constexpr Index kMostStages = 3;  // in a sweep
-// The widest margin, in x and in z. The far side has one more row and cell, for the velocity on the
-// last cell's far face.
-inline constexpr Index kMargin = kMostStages;
-
-constexpr Range with_margins(Range own, Index margin = kMargin) {
-  return {own.begin - margin, own.end + margin + 1};
-}
-
-// Scratch sheets hold the stages' results. Their rows have no gaps, which the processor would fetch
-// too, so the pitch follows the tile. Their slots are a constant distance apart.
-inline constexpr Index kLongestRow = 34;  // in the widest vectors
-inline constexpr Index kSlotVectors = 675;
-inline constexpr Index kDeepestTile = 90;
-template <class Real>
-inline constexpr Index kSlotValues = kVectorValues<Real>* kSlotVectors;
-
-// The most rows of its own that a tile with so many vectors in a row can have.
-constexpr Index deepest_tile(Index vectors) {
-  return std::min((kSlotVectors - 3) / vectors - 2 * kMargin, kDeepestTile);
-}
-
-// Over kComponents * kSlotValues values.
-template <class Real>
-Sheet<Real> scratch_sheet(Real* space, Index pitch) {
-  Real* first = space + (kMargin - 1) * pitch + 2 * kVectorValues<Real>;
-  return {{first, first + kSlotValues<Real>, first + 2 * kSlotValues<Real>}, pitch};
-}
 
 // Sums over a tile are kept apart for each group of this many rows, so that their bits do not
-// depend on where tiles are cut in z.
+// depend on where tiles are cut in z. A kernel that sums is given whole groups.
 inline constexpr Index kRowsInGroup = 2;
 
-inline Range rows_of_group(Patch own, Index group) {
-  return own.rows.intersect({group * kRowsInGroup, (group + 1) * kRowsInGroup});
+inline Range groups_of(Patch own) {
+  if (own.rows.empty()) return {};
+  return {own.rows.begin / kRowsInGroup, ceil_div(own.rows.end, kRowsInGroup)};
+}
+inline Patch group_of(Patch own, Index group) {
+  return own.with_rows(own.rows.intersect({group * kRowsInGroup, (group + 1) * kRowsInGroup}));
 }
 
 }  // namespace millrace::inline kernels

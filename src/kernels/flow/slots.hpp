@@ -1,21 +1,63 @@
-// Linear combinations of the slots of scratch sheets: for the walls' ghosts, the relaxation of the
-// pressure, and a mean flow along z.
+// The plainer passes over sheets: filling them from main memory, summing their bits, the walls'
+// ghosts, the relaxation of the pressure, and a mean flow along z.
 #pragma once
 
-#include "kernels/flow/sheet.hpp"
+#include "kernels/flow/momentum.hpp"
+#include "kernels/flow/plane_bits.hpp"
 
 namespace millrace::inline kernels {
 
-// to = weight from.
+// For each place of a row, all ones in some cells and zero elsewhere.
 template <class Real>
-void mirror_slot(Real* to, double weight, const Real* from, Patch patch);
-// to += scale div(velocity). Returns the bits that it wrote, less those that it wrote over.
+class CellMask {
+ public:
+  void set(Range cells, Index width) {
+    std::fill_n(values_.begin(), width, Real{0});
+    std::fill_n(values_.begin() + kMargin + cells.begin, cells.size(),
+                std::bit_cast<Real>(~BitSum<Real>{0}));
+  }
+  const Real* line() const { return values_.data() + kMargin; }
+
+ private:
+  alignas(64) std::array<Real, kLongestRow * kVectorValues<Real>> values_;
+};
+
+// How an array in main memory is checked: by the sums of a tile's own cells, and of the rest of a
+// box around them.
 template <class Real>
-BitSum<Real> add_divergence(Real* to, double scale, const Stencil<Real>& velocity,
-                            const Spacing& spacing, Patch patch);
-// w += scale (div(velocity) on either side of its face).
+struct Frame {
+  Box own, whole;  // their heights do not count
+  CellMask<Real> own_cells, all_cells;
+};
+
+// Copies the patch's whole rows into one slot. `from` is the tile's first cell.
 template <class Real>
-void add_divergence_to_w(Real* w, double scale, const Stencil<Real>& velocity,
-                         const Spacing& spacing, Patch patch);
+FramedBits<Real> copy_rows(const Real* from, Index pitch, const Frame<Real>& frame, Sheet<Real> to,
+                           Patch patch, Ledger<Real>& ledger);
+
+// Fills a sheet for each stage with its guess of the pressure.
+template <class Real>
+void guess_pressures(const PressurePlanes<Real>& pressures, std::span<const PressureGuess> guesses,
+                     const CurvatureWeights& curvature, const Sheet<Real>* to, Patch patch,
+                     Ledger<Real>& ledger);
+
+// Of the patch's whole rows, in the first `slots`.
+template <class Real>
+BitSum<Real> bits_in(Sheet<Real> sheet, Index slots, Patch patch);
+
+template <class Real>
+void clear_slot(Sheet<Real> to, Patch patch, Ledger<Real>& ledger);
+// to = weight from, over what it held.
+template <class Real>
+void mirror_slot(Sheet<Real> to, double weight, Sheet<Real> from, Patch patch,
+                 Ledger<Real>& ledger);
+// to += scale div(velocity).
+template <class Real>
+void add_divergence(Sheet<Real> to, double scale, const Stencil<Real>& velocity,
+                    const Spacing& spacing, Patch patch, Ledger<Real>& ledger);
+// The w of `to` gains scale (div(velocity) on either side of its face).
+template <class Real>
+void add_divergence_to_w(Sheet<Real> to, double scale, const Stencil<Real>& velocity,
+                         const Spacing& spacing, Patch patch, Ledger<Real>& ledger);
 
 }  // namespace millrace::inline kernels

@@ -21,7 +21,9 @@ class RandomPlanes {
 
   RandomPlanes(Index cells, Index margin)
       : patch{with_margins({0, 12}, margin), with_margins({0, cells}, margin),
-              round_up(cells + 2 * kMargin + 1, kVectorValues<Real>)} {
+              round_up(cells + 2 * kMargin + 1, chunk_values<Real>()), &places_[0]} {
+    for (Index k = -kMargin - 1; k <= 12 + kMargin; ++k)
+      places_[k] = (k + kMargin + 2) * patch.width;
     std::ranges::fill(values_.span(), NAN);
     std::mt19937 random(cells);
     std::normal_distribution<> normal;
@@ -30,36 +32,38 @@ class RandomPlanes {
       for (int c = 0; c < kComponents; ++c)
         for (Index k = patch.rows.begin - 1; k <= patch.rows.end; ++k)
           for (Index i = patch.cells.begin - 1; i <= patch.cells.end; ++i)
-            plane(j).line(c, k)[i] =
-                static_cast<Real>(std::round(kSpreads[c] * normal(random)) / 16);
+            line(j, c, k)[i] = static_cast<Real>(std::round(kSpreads[c] * normal(random)) / 16);
   }
 
-  Sheet<Real> plane(Index j) {
-    return scratch_sheet(&values_[j * kComponents * kSlotValues<Real> + patch.pitch], patch.pitch);
-  }
+  Real* plane(Index j) { return &values_[j * kComponents * kSlotValues<Real> + kMargin]; }
+  Real* line(Index j, int c, Index k) { return plane(j) + c * kSlotValues<Real> + places_[k]; }
 
-  CellFlags fast_above(Index j) {
-    CellFlags flags;
+  ByRow<RowFlags> fast_above(Index j) {
+    ByRow<RowFlags> flags;
     for (Index k = patch.rows.begin - 1; k < patch.rows.end; ++k) {
       for (Index i = patch.cells.begin - 1; i < patch.cells.end; ++i) {
         const double limit = kLimit * std::min(room(j, k, i), room(j + 1, k, i));
-        if (std::abs(plane(j + 1).line(kV, k)[i]) <= limit) continue;
+        if (std::abs(line(j + 1, kV, k)[i]) <= limit) continue;
         for (const Index row : {k, k + 1})
           for (const Index cell : {i, i + 1})
-            flags.set(CellFlags::number_of<Real>(patch.place(row, cell & -kVectorValues<Real>)));
+            flags[row] |= RowFlags{1} << (cell + kMargin) / chunk_values<Real>();
       }
     }
     return flags;
   }
 
+ private:
+  ByRow<Index> places_;
+
+ public:
   const Patch patch;
 
  private:
   double room(Index j, Index k, Index i) {
-    const Real *u = plane(j).line(kU, k) + i, *w = plane(j).line(kW, k) + i;
+    const Real *u = line(j, kU, k) + i, *w = line(j, kW, k) + i;
     return std::clamp(kRoom.most -
                           kRoom.per_length.u * std::abs((u[0] + u[1]) / 2 + kRoom.means[1].u) -
-                          kRoom.per_length.w * std::abs(w[0] + w[patch.pitch]) / 2,
+                          kRoom.per_length.w * std::abs(w[0] + w[patch.width]) / 2,
                       kRoom.least, 1.0);
   }
 
@@ -69,18 +73,20 @@ class RandomPlanes {
 template <class Real>
 void expect_plain_flags(Index cells, Index margin) {
   RandomPlanes<Real> planes(cells, margin);
-  RowRooms known{};
+  ByRow<RowRoom> known;
   Index flagged = 0;
   for (Index j = 0; j + 1 < RandomPlanes<Real>::kPlanes; ++j) {
-    CellFlags found;
-    const bool any = flag_fast_cells<Real>({{}, planes.plane(j), planes.plane(j + 1)},
-                                           RandomPlanes<Real>::kLimit, RandomPlanes<Real>::kRoom,
-                                           planes.patch, known, found);
-    const CellFlags expected = planes.fast_above(j);
-    EXPECT_EQ(any, expected.count() > 0);
-    EXPECT_EQ(found.count(), expected.count());
-    EXPECT_EQ((found | expected).count(), expected.count());
-    flagged += expected.count();
+    ByRow<RowFlags> found;
+    const Range rows = flag_fast_cells<Real>({{}, planes.plane(j), planes.plane(j + 1)},
+                                             RandomPlanes<Real>::kLimit, RandomPlanes<Real>::kRoom,
+                                             planes.patch, known, found);
+    const ByRow<RowFlags> expected = planes.fast_above(j);
+    for (Index k = planes.patch.rows.begin; k < planes.patch.rows.end; ++k) {
+      EXPECT_EQ(found[k], expected[k]);
+      EXPECT_TRUE(expected[k] == 0 || rows.contains(k));
+      flagged += std::popcount(expected[k]);
+    }
+    EXPECT_TRUE(rows.empty() || (expected[rows.begin] != 0 && expected[rows.end - 1] != 0));
   }
   EXPECT_GT(flagged, 0);
 }
@@ -88,7 +94,7 @@ void expect_plain_flags(Index cells, Index margin) {
 TEST(FastCells, AreThoseOfAPlainSearchAtAnyVectorWidth) {
   for (const int bits : {64, 128, 256, 512}) {
     limit_vector_width(bits);
-    for (const Index cells : {9, 16, 43, 250}) {
+    for (const Index cells : {9, 16, 43, 249}) {
       for (const Index margin : {0, 1, 2}) {
         SCOPED_TRACE(testing::Message() << bits << " bits, " << cells << " cells, " << margin);
         expect_plain_flags<float>(cells, margin);

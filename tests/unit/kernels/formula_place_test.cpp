@@ -30,13 +30,6 @@ TEST(FormulaPlace, OfAGhostIsThatOfItsOwner) {
   EXPECT_EQ(first_of(ghost.z(kV)), first_of(owner.z(kV)));
 }
 
-TEST(FormulaPlace, OfALaneThatEndsTheRowBeforeIsInThatRow) {
-  const Grid grid = eight_by_four();
-  const Place shared{&grid, 0, 2, -8, 5, 19}, there{&grid, 0, 1, 11};
-  EXPECT_EQ(first_of(shared.x(kU)), first_of(there.x(kU)));
-  EXPECT_EQ(first_of(shared.z(kU)), first_of(there.z(kU)));
-}
-
 }  // namespace
 }  // namespace millrace
 HWY_AFTER_NAMESPACE();

@@ -1,144 +1,172 @@
+// A bit that flips in a sheet, between its writer and its last reader, is left over in the ledger.
 #include <gtest/gtest.h>
 
 #include <functional>
 
 #include "flipped_bit.hpp"
-#include "kernels/flow/slots.hpp"
+#include "kernels/flow/delivery.hpp"
 #include "stepping/implicit_solve.hpp"
 
 namespace millrace {
 namespace {
 
-TEST(SheetQueue, AFlipInItsOnlySheetIsFound) {
-  SheetPool<float> pool(1);
-  SheetQueue<float> queue(pool, 1);
-  pool.set_pitch(32);
-  queue.restart_at(0, {{0, 6}, {0, 20}, 32});
-  const float& cell = queue.add().line(1, 2)[3];
-  queue.freeze();
-  const FlippedBit flipped(cell);
-  queue.release_below(1);
-  EXPECT_FALSE(queue.is_sound());
-}
-
-// A long queue, whose sheets have been written and frozen.
-class LongSheetQueue : public testing::Test {
+// A queue whose sheets have been written.
+class WaitingSheets : public testing::Test {
  protected:
-  static constexpr Index kPlanes = 12, kRows = 6, kCells = 20;
-  static constexpr Patch kPatch{with_margins({0, kRows}, kMargin - 1),
-                                with_margins({0, kCells}, kMargin - 1), 32};
+  static constexpr Index kPlanes = 12, kRows = 6, kCells = 20, kWidth = 32;
+  static constexpr Range kAllRows = with_margins({0, kRows}, kMargin - 1);
 
-  LongSheetQueue() {
-    pool_.set_pitch(kPatch.pitch);
-    queue_.restart_at(0, kPatch);
-    for (Index j = 0; j < kPlanes; ++j) {
-      queue_.add().line(1, 2)[3] = 1.0F + static_cast<float>(j);
-      queue_.freeze();
-    }
+  WaitingSheets() {
+    for (Index row = kAllRows.begin - 1; row <= kAllRows.end; ++row)
+      places_[row] = wrap(row - kAllRows.begin, kAllRows.size()) * kWidth;
+    pool_.resize_sheets(kAllRows.size() * kWidth);
+    write({});
   }
 
+  void write(const Box& retired) {
+    queue_.release_all();
+    queue_.begin({{0, kPlanes}, patch_, retired, true});
+    for (Index j = 0; j < kPlanes; ++j) {
+      for (int slot = 0; slot < kComponents; ++slot)
+        clear_slot(queue_.take(j) + slot * kSlotValues<float>, patch_, ledger_);
+      ledger_.add(cell(j, 1, 2, 3), 1.0F + static_cast<float>(j));
+    }
+  }
+  const float& cell(Index j, int slot, Index row, Index i) const {
+    return queue_[j][slot * kSlotValues<float> + places_[row] + i];
+  }
   bool ends_sound() {
-    queue_.release_below(kPlanes);
-    return queue_.is_sound();
+    queue_.release_all();
+    return ledger_.is_sound();
   }
 
   // Changes slot 1 of plane j.
   void relax(Index j) {
     Spacing spacing;
     spacing.per_dy = 1;
-    const float before = queue_[j].line(1, 2)[3];
-    queue_.add_growth(j, add_divergence(queue_[j].slots[1], 1, queue_.around(7), spacing, kPatch));
-    EXPECT_NE(queue_[j].line(1, 2)[3], before);
+    const float before = cell(j, 1, 2, 3);
+    add_divergence(queue_[j] + kSlotValues<float>, 1, queue_.around(7), spacing, patch_, ledger_);
+    EXPECT_NE(cell(j, 1, 2, 3), before);
   }
 
   // All planes but the outer two, as one system of a band. `between` runs after its first half.
-  // Returns whether the solve was sound.
-  bool solve(
-      const CellFlags& fast = {}, const std::function<void()>& between = [] {}) {
+  void solve(
+      const ByRow<RowFlags>& fast = {}, const std::function<void()>& between = [] {}) {
     ImplicitRow row;
     row.band_in_float = {.lower = 1, .upper = 1, .pivot = 0.4, .back = 0.4};
     const std::vector<ImplicitRows> rows(kPlanes, {row, row, row});
-    ImplicitSolve<float> solve(pool_, kPlanes);
+    ImplicitSolve<float> solve(pool_, ledger_, kPlanes, kAllRows.size());
     for (Index j = 1; j < kPlanes - 1; ++j)
-      solve.eliminate({{1, j + 1}, queue_, rows, kPatch},
-                      {fast, queue_.around(j), queue_.around(j), queue_.around(j)});
+      solve.eliminate({{1, j + 1}, queue_, rows, patch_},
+                      {fast, queue_.around(j), queue_.around(j), queue_.around(j), {}});
     between();
     for (Index j = kPlanes - 2; j >= 1; --j)
-      solve.substitute({{1, kPlanes - 1}, queue_, rows, kPatch}, j);
-    return solve.is_sound();
+      solve.substitute({{1, kPlanes - 1}, queue_, rows, patch_}, j);
   }
 
-  SheetPool<float> pool_{kPlanes + 1};
-  SheetQueue<float> queue_{pool_, kPlanes};
+  // Writes them all anew, and has a kernel retire the tile's own rows of plane 3.
+  void deliver_after(const std::function<void()>& before) {
+    write({{3, 4}, own_.rows, {}});
+    before();
+    BufferOf<float> space((kRows + 1) * kWidth);
+    const auto to = BasicView<float>::packed(space.data(), {{0, 1}, {0, kRows}, {0, kWidth}});
+    std::array<CellSurvey, kRows> surveys;
+    deliver_plane<float>(queue_.around(3), {}, {}, {}, own_, {{to, to, to}, to}, surveys.data(),
+                         ledger_);
+  }
+
+  ByRow<Index> places_;
+  const Patch patch_{kAllRows, with_margins({0, kCells}, kMargin - 1), kWidth, &places_[0]};
+  const Patch own_{{0, kRows}, {0, kCells}, kWidth, &places_[0]};
+  Ledger<float> ledger_;
+  SheetPool<float> pool_{2 * kPlanes, kComponents, kAllRows.size() * kWidth};
+  SheetQueue<float> queue_{pool_, ledger_, kPlanes};
 };
 
-TEST_F(LongSheetQueue, AFlipInTheFirstCellOfItsMarginIsFound) {
-  const FlippedBit flipped(queue_[0].line(0, 1 - kMargin)[1 - kMargin]);
+TEST_F(WaitingSheets, AFlipInTheFirstCellOfAMarginIsFound) {
+  const FlippedBit flipped(cell(0, 0, 1 - kMargin, 1 - kMargin));
   EXPECT_FALSE(ends_sound());
 }
 
-TEST_F(LongSheetQueue, AFlipInTheLastCellOfItsMarginIsFound) {
-  const FlippedBit flipped(queue_[kPlanes - 1].line(2, kRows + kMargin - 1)[kCells + kMargin - 1]);
+TEST_F(WaitingSheets, AFlipInTheLastCellOfAMarginIsFound) {
+  const FlippedBit flipped(cell(kPlanes - 1, 2, kRows + kMargin - 1, kCells + kMargin - 1));
   EXPECT_FALSE(ends_sound());
 }
 
-TEST_F(LongSheetQueue, WritesThatItIsToldOfAreNoFlips) {
+TEST_F(WaitingSheets, WritesAreNoFlips) {
   relax(3);
-  queue_.set_live(9, false);
-  queue_[9].line(0, 0)[0] = 5;
-  queue_.set_live(9, true);
+  ledger_.change(&cell(9, 0, 0, 0), {0, 4}, [](float* line) { line[2] = 5; });
+  mirror_slot(queue_[8], -1, queue_[9], patch_, ledger_);
   solve();
   EXPECT_TRUE(ends_sound());
 }
 
-TEST_F(LongSheetQueue, ALaterWriteDoesNotHideAFlip) {
-  const FlippedBit flipped(queue_[3].line(1, 2)[3]);
+TEST_F(WaitingSheets, ALaterWriteDoesNotHideAFlip) {
+  const FlippedBit flipped(cell(3, 1, 2, 3));
   relax(3);
   EXPECT_FALSE(ends_sound());
 }
 
-TEST_F(LongSheetQueue, ASolveDoesNotHideAFlip) {
-  const FlippedBit flipped(queue_[3].line(1, 2)[3]);
+TEST_F(WaitingSheets, AChangeOfALineDoesNotHideAFlip) {
+  const FlippedBit flipped(cell(3, 1, 2, 3));
+  ledger_.change(&cell(3, 1, 2, 0), {0, 4}, [](float* line) { line[3] = 5; });
+  EXPECT_FALSE(ends_sound());
+}
+
+TEST_F(WaitingSheets, ASolveDoesNotHideAFlip) {
+  const FlippedBit flipped(cell(3, 1, 2, 3));
   solve();
   EXPECT_FALSE(ends_sound());
 }
 
-TEST_F(LongSheetQueue, AChangeOfABackThatWaitsIsFound) {
-  CellFlags fast;
-  fast.set(CellFlags::kOrigin + 2);
-  float* const backs = pool_.take_space().data();  // the only free sheet
+TEST_F(WaitingSheets, AChangeOfABackThatWaitsIsFound) {
+  ByRow<RowFlags> fast;
+  fast[0] = 2;
+  solve(fast);
+  EXPECT_TRUE(ends_sound());
+  write({});
+  const Sheet<float> backs = pool_.take();  // and so the next to be taken
   pool_.give_back(backs);
-  EXPECT_TRUE(solve(fast));
-  EXPECT_FALSE(solve(fast, [&] { *backs += 1; }));
+  solve(fast, [&] { *const_cast<float*>(backs) += 1; });
+  EXPECT_FALSE(ends_sound());
 }
 
-TEST_F(LongSheetQueue, AFlipInTheSolutionIsFound) {
+TEST_F(WaitingSheets, AFlipInTheSolutionIsFound) {
   solve();
-  const FlippedBit flipped(queue_[3].line(1, 2)[3]);
+  const FlippedBit flipped(cell(3, 1, 2, 3));
   EXPECT_FALSE(ends_sound());
 }
 
-TEST_F(LongSheetQueue, ASheetThatIsThawedIsCheckedThen) {
-  const FlippedBit flipped(queue_[3].line(1, 2)[3]);
-  queue_.thaw(3);
+TEST_F(WaitingSheets, RowsThatAKernelRetiresAreCheckedThen) {
+  std::optional<FlippedBit> flipped;
+  deliver_after([&] { flipped.emplace(cell(3, 1, 2, kCells + 1)); });
+  flipped.reset();
   EXPECT_FALSE(ends_sound());
 }
 
-TEST_F(LongSheetQueue, ASheetThatWasThawedIsNotCheckedAgain) {
-  queue_.thaw(3);
-  queue_.thaw(3);
-  queue_[3].line(1, 2)[3] = 0;
+TEST_F(WaitingSheets, RowsThatAKernelHasRetiredAreNotCheckedAgain) {
+  deliver_after([] {});
+  const FlippedBit flipped(cell(3, 1, 2, 3));
   EXPECT_TRUE(ends_sound());
 }
 
-TEST_F(LongSheetQueue, AFlipBesideWhatAKernelHasSummedIsFound) {
-  const auto thaw = [&](Index j) {
-    queue_.thaw(j, {{32, 96}, bit_sum(queue_[j].line(0, 1), 64, kComponents, kSlotValues<float>)});
-  };
-  thaw(2);
-  const FlippedBit flipped(queue_[3].line(2, 3)[0]);
-  thaw(3);
+TEST_F(WaitingSheets, AFlipBesideWhatAKernelHasRetiredIsFound) {
+  deliver_after([] {});
+  const FlippedBit flipped(cell(3, 2, kRows, 0));
   EXPECT_FALSE(ends_sound());
+}
+
+TEST_F(WaitingSheets, APinnedSheetIsKeptAndCheckedAfterItsLastKernel) {
+  for (const bool flips : {false, true}) {
+    deliver_after([] {});
+    queue_.pin(3, own_);
+    queue_.release_all();
+    std::optional<FlippedBit> flipped;
+    if (flips) flipped.emplace(cell(3, 1, 2, 3));
+    queue_.unpin(3, own_);
+    EXPECT_EQ(queue_[3], nullptr);
+    EXPECT_EQ(ledger_.is_sound(), !flips);
+  }
 }
 
 }  // namespace

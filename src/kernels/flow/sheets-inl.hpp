@@ -1,0 +1,137 @@
+// How the kernels read and write sheets. Highway compiles this once for each target, hence the
+// guard.
+#if defined(MILLRACE_FLOW_SHEETS) == defined(HWY_TARGET_TOGGLE)
+#ifdef MILLRACE_FLOW_SHEETS
+#undef MILLRACE_FLOW_SHEETS
+#else
+#define MILLRACE_FLOW_SHEETS
+#endif
+
+#include "kernels/flow/lanes-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace millrace::inline kernels::HWY_NAMESPACE::flow {
+
+template <class Real>
+inline constexpr Index kChunk = std::max<Index>(kLanes<Real>, kVectorValues<Real> / 2);
+
+// All that a kernel does to a Ledger's sheets. It settles with the ledger as it ends.
+template <class Real>
+class Writer {
+ public:
+  HWY_INLINE explicit Writer(Ledger<Real>& ledger) : ledger_(ledger), growth_(hn::Zero(Words())) {}
+  Writer(const Writer&) = delete;
+  HWY_INLINE ~Writer() {
+    Bits<Real> bits;
+    bits.add(hn::BitCast(LanesOf<Real>(), growth_));
+    ledger_.enter(bits.total());
+  }
+
+  // Where nothing is waiting.
+  HWY_INLINE void put(Vector<Real> value, const Real* at) {
+    keep(value);
+    lay(value, at);
+  }
+  HWY_INLINE void replace(Vector<Real> old, Vector<Real> value, const Real* at) {
+    retire(old);
+    put(value, at);
+  }
+  // For a value that has been read for the last time, or will be very soon.
+  HWY_INLINE void retire(Vector<Real> value) {
+    growth_ = hn::Sub(growth_, hn::BitCast(Words(), value));
+  }
+  HWY_INLINE void retire_row(const Real* line, int slots, const Patch& patch) {
+    for (Index i = -kMargin; i < patch.whole_row().end; i += kLanes<Real>) {
+#pragma GCC unroll 3
+      for (int slot = 0; slot < slots; ++slot) retire(load(line + slot * kSlotValues<Real> + i));
+    }
+  }
+  // For one that is to wait.
+  HWY_INLINE void keep(Vector<Real> value) {
+    growth_ = hn::Add(growth_, hn::BitCast(Words(), value));
+  }
+  // Writes one that is used at once, and so has no check.
+  static HWY_INLINE void lay(Vector<Real> value, const Real* at) {
+    store(value, const_cast<Real*>(at));
+  }
+
+ private:
+  using Words = hn::RebindToUnsigned<LanesOf<Real>>;
+
+  Ledger<Real>& ledger_;
+  hn::Vec<Words> growth_;
+};
+
+// A vector of cells of a plane, and what lies around them. It is kAligned if it is one of its row's
+// whole vectors, as opposed to those that begin at the tile's first cell.
+template <class Real, bool kAligned = true>
+struct Cells {
+  HWY_INLINE Vector<Real> at(int slot, Shift shift = {}) const {
+    const Sheet<Real> sheet = shift.y < 0 ? planes.below : shift.y > 0 ? planes.above : planes.here;
+    const Index place = shift.z < 0 ? row.behind : shift.z > 0 ? row.ahead : row.here;
+    const Real* const first = sheet + place + i + slot * kSlotValues<Real>;
+    return kAligned ? load_shifted(first, shift.x) : load(first + shift.x);
+  }
+  // A velocity component on the cells' far faces, and its change across them.
+  HWY_INLINE Vector<Real> ahead(int component) const { return at(component, along(component)); }
+  HWY_INLINE Vector<Real> across(int component) const { return ahead(component) - at(component); }
+
+  HWY_INLINE Vector<Real> divergence(const Triple<Real>& per_length) const {
+    return multiply_add(across(kW), per_length[kW],
+                        multiply_add(across(kV), per_length[kV], across(kU) * per_length[kU]));
+  }
+
+  Stencil<Real> planes;
+  RowPlaces row;
+  Index i = 0;
+};
+
+template <class Real>
+using OwnCells = Cells<Real, false>;
+
+// Of p, or else of p_before. It cannot be shifted upwards.
+template <class Real>
+HWY_INLINE Vector<Real> pressure_at(const PressurePlanes<Real>& planes, int which, Index row,
+                                    Index i, Shift shift = {}) {
+  return load(planes.first[which] + (shift.y < 0 ? planes.below : 0) +
+              (row + shift.z) * planes.pitch + i + shift.x);
+}
+
+template <class Real>
+HWY_INLINE Vector<Real> bend_at(const BendSheets<Real>& sheets, int slot, Index place) {
+  const Spread<Real> all;
+  const Index at = slot * kSlotValues<Real> + place;
+  const Vector<Real> second = load(sheets.second + at);
+  return multiply_add(all(sheets.on_third), load(sheets.third + at) - second,
+                      all(sheets.on_first) * (load(sheets.first + at) - second));
+}
+
+// Calls body(i) for each vector of a whole row.
+template <class Real, class Body>
+HWY_INLINE void along_row(const Patch& patch, const Body& body) {
+  const Range row = patch.whole_row();
+  for (Index i = row.begin; i < row.end; i += kLanes<Real>) body(i);
+}
+
+// Calls body(row, places, i) for each vector of the patch's whole rows.
+template <class Real, class Body>
+HWY_INLINE void for_each_vector(Patch patch, const Body& body) {
+  for (Index row = patch.rows.begin; row < patch.rows.end; ++row) {
+    const RowPlaces places = patch.around(row);
+    along_row<Real>(
+        patch, [&](Index i) HWY_ATTR __attribute__((always_inline)) { body(row, places, i); });
+  }
+}
+
+// Calls body(rows, group) for each group of a tile's own rows.
+template <class Body>
+HWY_INLINE void for_each_group(const Patch& own, const Body& body) {
+  const Range groups = groups_of(own);
+  for (Index group = groups.begin; group < groups.end; ++group)
+    body(group_of(own, group).rows, group);
+}
+
+}  // namespace millrace::inline kernels::HWY_NAMESPACE::flow
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,88 @@
+// What the parts of one thread's sweep share: where it is, and its sheets.
+#pragma once
+
+#include "kernels/flow/fetcher.hpp"
+#include "physics/fields.hpp"
+#include "stepping/course.hpp"
+#include "stepping/sheet_pool.hpp"
+#include "stepping/sweep_tables.hpp"
+#include "stepping/term_kernels.hpp"
+
+namespace millrace::inline stepping {
+
+// The fluctuations of a sweep. It changes none of its inputs, which need a layer of ghosts for each
+// stage.
+template <class Real>
+struct SweepFields {
+  FieldsOf<Real> now;
+  FieldsOf<Real> older;  // read only if the first of the stages has one
+  BasicView<Real> p, p_before;
+  // Where the last stage's velocity goes, and its divergence. The views are of the whole block.
+  Delivery<Real> delivery;
+  FieldsOf<Real> next;  // where its scalars go
+};
+
+// The velocity, or one scalar, on its way through the stages.
+template <class Real>
+struct Carried {
+  // Level -1 is the `older` of a sweep's first stage.
+  SheetQueue<Real>& level(int n) { return levels[n + 1]; }
+  // A stage that has none gets its own input again.
+  SheetQueue<Real>& older_of(int stage) {
+    return level(weights[stage].task.has_older() ? stage - 1 : stage);
+  }
+
+  Range fields;  // among the advanced ones; each has a slot
+  const std::vector<StageWeights>& weights;
+  const Band& band;
+  ScalarTables* scalar;  // null for the velocity
+  SheetPool<Real>& pool;
+  std::vector<SheetQueue<Real>> levels;
+};
+
+template <class Real>
+class TileSheets {
+ public:
+  // `depth` is the most stages in a sweep.
+  TileSheets(SweepTables& given, const Tiling& tiling, Index depth);
+  TileSheets(const TileSheets&) = delete;
+
+  void begin_tile(const SweepFields<Real>& of_sweep, const Tile& given);
+  void begin_part(const TilePart& part);
+  void begin_strip();
+  // Releases what is no longer needed once a stage has been through plane j, or the delivery has.
+  void release_after(int stage, Index j);
+  void end_strip();
+
+  int stages() const { return static_cast<int>(tables.plan.stages.size()); }
+  Index depth() const { return depth_; }
+  Index most_rows() const { return most_rows_; }
+  // The lowest level.
+  int first_level() const { return stages() > 0 && tables.plan.stages[0].has_older() ? -1 : 0; }
+  // All the tile's own cells.
+  Patch whole_tile() const { return own_; }
+  Carried<Real>& velocity() { return carried.front(); }
+  std::span<Carried<Real>> scalars() { return std::span(carried).subspan(1); }
+  PressurePlanes<Real> pressures(Index j) const;
+  TermSheets<Real> term_sheets(int level, Index j);
+
+  SweepTables& tables;
+  const Index ny;
+  const SweepFields<Real>* fields = nullptr;
+  Tile tile;
+  Course course;
+  Ledger<Real> ledger;
+  Fetcher fetcher;
+  std::vector<Carried<Real>> carried;     // the velocity first
+  std::vector<SheetQueue<Real>> guesses;  // of the pressure, for each stage
+
+ private:
+  Box retired_of(int level) const;
+
+  const Index depth_, most_rows_;
+  SheetPool<Real> of_three_, of_one_;  // slots
+  ByRow<Index> places_;
+  Patch own_;
+};
+
+}  // namespace millrace::inline stepping
