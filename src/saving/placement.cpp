@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "base/json.hpp"
+#include "saving/survival.hpp"
 
 namespace millrace::inline saving {
 namespace {
@@ -129,16 +130,6 @@ std::vector<Index> ring_of(const Census& census) {
   return ring;
 }
 
-// The fewest racks whose loss takes more than `spare` of the nodes.
-Index racks_to_lose(const Census& census, std::span<const Index> nodes, Index spare) {
-  std::vector<Index> with_at_least(nodes.size() + 1);  // racks, by their count of these nodes
-  census.count_by_rack(nodes, [&](Index /*place*/, Index so_far) { ++with_at_least[so_far]; });
-  Index racks = 0;
-  for (Index size = std::ssize(nodes); size > 0; --size)
-    for (; spare >= 0 && racks < with_at_least[size]; ++racks) spare -= size;
-  return racks;
-}
-
 // One owner's holders, taken from the nodes that follow `start` on the ring.
 class HolderChoice {
  public:
@@ -163,9 +154,9 @@ class HolderChoice {
   const std::vector<Index>& holders() const { return holders_; }
 
   bool survives(Index racks) const {
-    std::vector<Index> outside = holders_;
-    std::erase_if(outside, [&](Index node) { return census_.rack_of(node) == rack_; });
-    return racks_to_lose(census_, outside, std::ssize(outside) - data_fragments()) >= racks;
+    std::vector<Index> held = holders_;
+    for (Index& place : held) place = census_.rack_of(place);
+    return survival_of<Index>(data_fragments(), rack_, held).racks >= racks;
   }
 
   // Takes its fragments from the nodes' room.
@@ -263,20 +254,15 @@ void stretch_all(const Census& census, const Stretch& stretch, std::span<const N
 }
 
 Protection protection_on(const Census& census, const Placement& placement) {
-  const Index owner = census.find(placement.owner);
-  const Index owners = owner == kAbsent ? 0 : 1;
-  const Index needed = std::max<Index>(placement.data_fragments, 1);
-  std::vector<Index> holders;  // that are up
+  const auto rack_of = [&](const NodeName& name) {
+    const Index node = census.find(name);
+    return node == kAbsent ? std::nullopt : std::optional(census.rack_of(node));
+  };
+  std::vector<Index> holders;
   holders.reserve(placement.holders.size());
   for (const NodeName& name : placement.holders)
-    if (const Index holder = census.find(name); holder != kAbsent) holders.push_back(holder);
-  const Index workers = owners + std::max<Index>(std::ssize(holders) - needed, -1);
-
-  if (owner != kAbsent)
-    std::erase_if(holders,
-                  [&](Index node) { return census.rack_of(node) == census.rack_of(owner); });
-  const Index fatal = owners + racks_to_lose(census, holders, std::ssize(holders) - needed);
-  return {workers, std::max<Index>(fatal - 1, 0)};
+    if (const std::optional<Index> rack = rack_of(name)) holders.push_back(*rack);
+  return survival_of(placement.data_fragments, rack_of(placement.owner), holders);
 }
 
 }  // namespace

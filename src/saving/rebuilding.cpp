@@ -4,6 +4,8 @@
 #include <limits>
 #include <set>
 
+#include "saving/survival.hpp"
+
 namespace millrace::inline saving {
 namespace {
 
@@ -40,7 +42,7 @@ CopyKind kind_of_holder(Index data_fragments, Index place) {
 }
 
 Placement empty_placement(const NodeName& owner, Code code) {
-  return {owner, code.data, std::vector<NodeName>(code.fragments())};
+  return {owner, code.data, NodeNames::of_kept(std::vector<Interned<NodeName>>(code.fragments()))};
 }
 
 // Whole copies are too large to be kept in greater numbers than full protection takes.
@@ -63,17 +65,39 @@ Placement trimmed(Placement placement) {
   return placement;
 }
 
-// Gives an empty place of `placement` to the copy that `node` has, if one suits it.
-void enter(Placement& placement, const NodeName& node, CopyKind kind) {
-  if (copy_on(placement, node)) return;
-  if (kind == CopyKind{} && placement.owner.empty()) {
-    placement.owner = node;
-    return;
-  }
-  for (Index place = 0; place < std::ssize(placement.holders); ++place)
-    if (kind_of_holder(placement.data_fragments, place) == kind && placement.holders[place].empty())
-      return placement.holders.set(place, node);
+// Calls `visit` with each node of a placement and the kind of its copy, the owner first.
+void for_each_copy(const Placement& placement, const auto& visit) {
+  if (!placement.owner.empty()) visit(Interned(placement.owner), CopyKind{});
+  for (Index place = 0; const Interned<NodeName>& holder : placement.holders.kept())
+    if (const CopyKind kind = kind_of_holder(placement.data_fragments, place++);
+        !holder.get().empty())
+      visit(holder, kind);
 }
+
+// A placement whose places are being filled. Each change of a Placement makes its list anew.
+struct Draft {
+  explicit Draft(const Placement& from)
+      : owner(from.owner), data_fragments(from.data_fragments), holders(from.holders.kept()) {}
+
+  Placement placement() const { return {owner, data_fragments, NodeNames::of_kept(holders)}; }
+  Index empty_places() const { return std::ranges::count(holders, Interned<NodeName>()); }
+  bool has(const Interned<NodeName>& node) const {
+    return node == owner || std::ranges::count(holders, node) > 0;
+  }
+
+  // Gives an empty place to the copy that `node` has, if one suits it.
+  void enter(const Interned<NodeName>& node, CopyKind kind) {
+    if (has(node)) return;
+    if (kind == CopyKind{} && owner.get().empty()) return void(owner = node);
+    for (Index place = 0; place < std::ssize(holders); ++place)
+      if (kind_of_holder(data_fragments, place) == kind && holders[place].get().empty())
+        return void(holders[place] = node);
+  }
+
+  Interned<NodeName> owner;
+  Index data_fragments;
+  std::vector<Interned<NodeName>> holders;
+};
 
 using Copies = std::span<const std::pair<NodeName, CopyKind>>;
 
@@ -244,23 +268,27 @@ class Planner {
 
   Placement build(const NodeName& owner, Code code, const std::vector<NodeName>& dropped) {
     const Index whole_copies = std::max(up_to_full(goal_).workers, kept_.workers);
-    Placement placement = empty_placement(owner, code);
-    NodeNames& holders = placement.holders;
-    const auto lacks_holders = [&] {
-      return has(holders, "") && (code.data > 1 || count_named(holders) < whole_copies);
+    const auto lacks_holders = [&](Index empty_places) {
+      return empty_places > 0 && (code.data > 1 || code.fragments() - empty_places < whole_copies);
     };
-    for (const NodeName& node : nodes_of(sound_))
-      if (!has(dropped, node)) enter(placement, node, *copy_on(sound_, node));
+    Draft draft(empty_placement(owner, code));
+    for_each_copy(sound_, [&](const Interned<NodeName>& node, CopyKind kind) {
+      if (!has(dropped, node)) draft.enter(node, kind);
+    });
     // A bad copy is written again where it is, so that it leaves nothing behind.
-    for (const NodeName& node : nodes_of(named_))
-      if (lacks_holders() && is_target(node) && can_hold(placement, node))
-        enter(placement, node, *copy_on(named_, node));
+    for_each_copy(named_, [&](const Interned<NodeName>& node, CopyKind kind) {
+      if (!draft.has(node) && lacks_holders(draft.empty_places()) && is_target(node) &&
+          means_.can_send(owner, node, code.data))
+        draft.enter(node, kind);
+    });
 
+    Placement placement = draft.placement();
+    NodeNames& holders = placement.holders;
     Crowding crowding(placement, means_.sites);
     crowding.add(owner, code.fragments());  // so that its rack comes last
     const Index share = goal_.racks > 1 ? code.parity / (goal_.racks - 1) : code.fragments();
     const auto suits = [&](const NodeName& node) { return can_hold(placement, node); };
-    while (lacks_holders()) {
+    for (Index left = draft.empty_places(); lacks_holders(left); --left) {
       const NodeName* const node = pick(crowding, std::max<Index>(share - 1, 0), suits);
       if (node == nullptr) break;
       holders.set(std::ranges::find(holders, NodeName()) - holders.begin(), *node);
@@ -356,26 +384,38 @@ std::optional<CopyKind> copy_on(const Placement& placement, const NodeName& node
 }
 
 std::vector<NodeName> nodes_of(const Placement& placement) {
-  std::vector<NodeName> nodes{placement.owner};
-  nodes.insert(nodes.end(), placement.holders.begin(), placement.holders.end());
-  std::erase(nodes, NodeName());
+  std::vector<NodeName> nodes;
+  nodes.reserve(placement.holders.size() + 1);
+  if (!placement.owner.empty()) nodes.push_back(placement.owner);
+  for (const NodeName& holder : placement.holders)
+    if (!holder.empty()) nodes.push_back(holder);
   return nodes;
 }
 
 Placement only_where(Placement placement, const std::function<bool(const NodeName&)>& keeps) {
   const auto is_left_out = [&](const NodeName& node) { return !node.empty() && !keeps(node); };
   if (is_left_out(placement.owner)) placement.owner.clear();
-  for (std::size_t place = 0; place < placement.holders.size(); ++place)
-    if (is_left_out(placement.holders[place])) placement.holders.set(place, "");
+  std::vector<Interned<NodeName>> holders;  // copied at the first change
+  for (std::size_t place = 0; place < placement.holders.size(); ++place) {
+    if (!is_left_out(placement.holders[place])) continue;
+    if (holders.empty()) holders = placement.holders.kept();
+    holders[place] = {};
+  }
+  if (!holders.empty()) placement.holders = NodeNames::of_kept(holders);
   return placement;
 }
 
 Protection protection_at(const Placement& placement, const Sites& sites) {
-  std::vector<StorageNode> nodes;
-  for (const NodeName& node : nodes_of(placement))
-    if (const auto site = sites.find(node); site != sites.end() && !site->second.is_doomed)
-      nodes.push_back({node, site->second.rack});
-  return protection_of({&placement, 1}, nodes);
+  const auto rack_if_it_counts = [&](const NodeName& node) -> std::optional<std::string_view> {
+    const auto site = sites.find(node);
+    if (site == sites.end() || site->second.is_doomed) return std::nullopt;
+    return site->second.rack.empty() ? node : site->second.rack;
+  };
+  std::vector<std::string_view> holders;
+  holders.reserve(placement.holders.size());
+  for (const NodeName& node : placement.holders)
+    if (const auto rack = rack_if_it_counts(node)) holders.push_back(*rack);
+  return survival_of(placement.data_fragments, rack_if_it_counts(placement.owner), holders);
 }
 
 std::optional<Placement> plan_rebuilding(const Holdings& holdings, const Means& means, Index salt) {
@@ -407,7 +447,9 @@ Placement assemble(Copies copies, const Sites& sites) {
                                            rack_of(sites, node) == rack_of(sites, placement.owner)))
             continue;
           if (std::set<CopyKind> tried; may_displace) vacate(placement, kind, copies, tried);
-          enter(placement, node, kind);
+          Draft draft(placement);
+          draft.enter(Interned(node), kind);
+          placement = draft.placement();
         }
     if (k > 1 && count_named(placement.holders) < k) continue;
     if (protection_at(placement, sites) > protection_at(best, sites)) best = placement;
@@ -422,13 +464,14 @@ Placement settle(const Placement& before, const Placement& planned,
   });
   const bool is_complete = after == planned;
   after.data_fragments = data_fragments_of(planned);
-  while (std::ssize(after.holders) < widest_code_with(after.data_fragments).fragments())
-    after.holders.push_back("");
+  Draft draft(after);
+  draft.holders.resize(
+      std::max(std::ssize(after.holders), widest_code_with(after.data_fragments).fragments()));
   for (const bool leaves : {true, false})
-    for (const NodeName& node : nodes_of(before))
-      if (is_leaving(sites, node) == leaves && !(leaves && is_complete))
-        enter(after, node, *copy_on(before, node));
-  return trimmed(after);
+    for_each_copy(before, [&](const Interned<NodeName>& node, CopyKind kind) {
+      if (is_leaving(sites, node) == leaves && !(leaves && is_complete)) draft.enter(node, kind);
+    });
+  return trimmed(draft.placement());
 }
 
 }  // namespace millrace::inline saving

@@ -212,9 +212,10 @@ Holdings holdings_of(const Cluster& cluster, const Dataset& dataset, const Shard
                      const Sites& sites) {
   const Copies& copies = dataset.next.copies;
   return {shard.placement, only_where(shard.placement, [&](const NodeName& node) {
+            if (!sites.contains(node) || copies.is_bad(shard.rank, node)) return false;
+            if (!copies.is_unchecked(shard.rank, node)) return true;
             const Worker* const worker = find(cluster.workers, node);
-            return worker != nullptr && sites.contains(node) && !copies.is_bad(shard.rank, node) &&
-                   !(copies.is_unchecked(shard.rank, node) && is_silent(cluster, *worker));
+            return worker != nullptr && !is_silent(cluster, *worker);
           })};
 }
 
