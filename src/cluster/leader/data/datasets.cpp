@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cmath>
 
 #include "base/json.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -166,7 +167,8 @@ void adopt(Cluster& cluster, DatasetRecord record) {
         worker != nullptr && worker->record.restarted > 0 && worker->record.restarted >= checked)
       doubt_copies(cluster, dataset, node);
   // A client may hold it through the last leader, and needs time to renew that here.
-  dataset.holds[kEarlierHold] = cluster.now + kHoldSeconds;
+  if (cluster.ledger.has_holds || dataset.id().kind != DatasetKind::save)
+    dataset.holds[kEarlierHold] = cluster.now + kHoldSeconds;
   cluster.loose.insert(dataset.next.manifest.id);
 }
 
@@ -278,6 +280,16 @@ void collect_garbage(Cluster& cluster) {
     cluster.touch(id);
     return true;
   });
+}
+
+// The leader's own holds have no end.
+void note_end_of_holds(Cluster& cluster) {
+  if (!cluster.ledger.has_holds) return;
+  for (const auto& [id, dataset] : cluster.datasets)
+    for (const auto& [holder, until] : dataset.holds)
+      if (id.kind == DatasetKind::save && until >= cluster.now && std::isfinite(until)) return;
+  cluster.ledger.has_holds = false;
+  cluster.touch(Singleton::ledger);
 }
 
 bool is_held(const Cluster& cluster, const Dataset& dataset) {

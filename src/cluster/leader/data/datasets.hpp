@@ -102,6 +102,9 @@ void on_restart(Cluster& cluster, Worker& worker, bool has_new_disk);
 // Ends it, whether or not it is done. Those that it may have written to become former holders.
 void cancel_repair(Cluster& cluster, Dataset& dataset, Rank rank);
 
+// Once no client holds a save, that is stored, so that the next leader keeps none for them in the
+// room of later saves. To be called in each round.
+void note_end_of_holds(Cluster& cluster);
 bool is_held(const Cluster& cluster, const Dataset& dataset);
 // A job's fallback that nothing else needs.
 bool is_only_in_reserve(const Cluster& cluster, const Dataset& dataset);

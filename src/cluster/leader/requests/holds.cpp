@@ -244,6 +244,7 @@ class Holding {
 Json hold(Cluster& cluster, Job& job, const Request& request) {
   Holding holding(cluster, job, request);
   if (field<bool>(request.body, "case_only") == true) return holding.case_only();
+  if (!std::exchange(cluster.ledger.has_holds, true)) cluster.touch(Singleton::ledger);
   const auto renewed = field<std::string>(request.body, "hold");
   return renewed ? holding.renew(*renewed) : holding.make();
 }

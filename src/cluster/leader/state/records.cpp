@@ -57,7 +57,7 @@ MILLRACE_JSON(OrphanedEvent, job, user, name, event)
 MILLRACE_JSON(ScrubPlace, shard, date)
 MILLRACE_JSON(Ledger, keep, keep_orders, user_change_turn, scrubbed, unannounced, failures,
               next_job, usage, charges, submissions, user_changes, refused_submissions, removals,
-              acceptances, revocations, deletions, lost_joins)
+              acceptances, revocations, deletions, lost_joins, has_holds)
 
 std::string dataset_key(const DatasetId& id) {
   return fmt::format("{}{}/{}.{}.{}", kDatasetPrefix, id.job, id.attempt, id.step,

@@ -431,6 +431,7 @@ struct Ledger {
   std::set<DatasetId> lost_joins;
   std::optional<KeepTarget> keep;
   TakenOrders keep_orders;
+  bool has_holds = true;  // a client may be reading a save
 };
 
 inline constexpr std::string_view kLedgerKey = "ledger";
