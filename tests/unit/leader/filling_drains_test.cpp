@@ -76,7 +76,7 @@ TEST(FillingDrains, AWorkerIsDrainedAtNoCostOrElseSaysWhyNotAndGoesOnceThereIsRo
     EXPECT_EQ(run.protection(), before) << trial;
     EXPECT_LE(run.fullest, 1) << trial;
     for (const Json& worker : run.world.leader().workers())
-      EXPECT_TRUE(worker["state"] != "draining" || worker.contains("note")) << trial;
+      EXPECT_TRUE(worker["state"] != "draining" || !worker.value("note", "").empty()) << trial;
     run.room *= 10;
     run.world.run_for(60);
     EXPECT_THAT(run.world.leader().workers().dump(), testing::Not(testing::HasSubstr("draining")));

@@ -173,7 +173,8 @@ TEST_F(OneHost, ALimitOnMemoryIsSharedByTheWorkersThatAreUnderIt) {
 TEST_F(OneHost, SavesInMemoryCountAsMemory) {
   const auto beside = [&](Index saves) {
     return submit([&](WorkerInfo& info) {
-      info.memory_bytes = 4 * (need_.memory_bytes + saves * need_.save_disk_bytes);
+      // Each of four workers has a whole copy of every shard.
+      info.memory_bytes = 4 * (need_.memory_bytes + saves * 4 * need_.state_bytes);
       info.surroundings.is_folder_in_memory = true;
     });
   };

@@ -48,10 +48,23 @@ Index Machines::used_on(const Machine& machine) const {
   return bytes;
 }
 
-// Other programs get only what copies and the floor leave.
+// Other programs get only what copies and floors leave. Workers that name a file system share it.
 Index Machines::unheld_on(const Machine& machine) const {
-  const Index taken = machine.foreign_bytes + used_on(machine) + machine.floor.held;
+  Index taken = machine.foreign_bytes + used_on(machine) + machine.floor.held;
+  if (const std::string& shared = machine.info.surroundings.file_system; !shared.empty())
+    for (const auto& [name, other] : all)
+      if (&other != &machine && other.info.surroundings.file_system == shared)
+        taken += used_on(other) + other.floor.held;
   return std::max<Index>(machine.info.disk_bytes - taken, 0);
+}
+
+Index Machines::room_for_saves(const Machine& machine) const {
+  return room_for_copies(unheld_on(machine), machine.info.disk_bytes) + machine.floor.held;
+}
+
+void Machines::refuse_save(Machine& machine, Index bytes) {
+  ++refused_saves;
+  machine.refused_bytes = bytes;
 }
 
 void Machines::fill_floor(Machine& machine, Index freed) const {
@@ -71,7 +84,10 @@ bool Machines::take_room(Machine& machine, const CopyId& copy, Index shard_bytes
   const Index room = room_for_copies(unheld_on(machine), machine.info.disk_bytes);
   Floor& floor = machine.floor;
   if (purpose == WriteClass::other) return bytes + floor.asked - floor.held <= room;
-  if (bytes > room + floor.held) return refused_saves += purpose == WriteClass::save ? 1 : 0, false;
+  if (bytes > room + floor.held) {
+    if (purpose == WriteClass::save) refuse_save(machine, bytes);
+    return false;
+  }
   if (bytes > room) floor.held = std::max<Index>(floor.held - bytes, 0);
   return true;
 }
@@ -251,11 +267,9 @@ bool Machines::waits_for_silence(Solver& solver, const DatasetId& id) const {
 
 bool Machines::can_write(Solver& solver, const SaveNotice& notice) {
   const Step step = notice.step;
-  const Machine& machine = *solver.machine;
-  const Index room =
-      room_for_copies(unheld_on(machine), machine.info.disk_bytes) + machine.floor.held;
-  const bool lacks_room = counts_bytes && true_bytes(solver, notice) > room;
-  if (lacks_room) ++refused_saves;
+  Machine& machine = *solver.machine;
+  const bool lacks_room = counts_bytes && true_bytes(solver, notice) > room_for_saves(machine);
+  if (lacks_room) refuse_save(machine, true_bytes(solver, notice));
   const bool is_full = machine.full_until > now_ || lacks_room;
   if (is_full) {
     solver.machine->has_refused = true;

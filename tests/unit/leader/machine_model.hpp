@@ -90,6 +90,7 @@ struct Machine {
   bool hides_fullness = false;          // it still reports free space, as under a quota
   bool takes_only_records = false;      // since they are small
   bool has_refused = false;             // a copy, since it filled
+  Index refused_bytes = 0;              // of a save that did not fit, until it would
   Index foreign_bytes = 0;              // of other programs' files
   Index stored_bytes = 0;               // the part of those that it reports as copies
   Floor floor;
@@ -193,6 +194,8 @@ class Machines {
   void begin_handover(Team& team, const Takeover& takeover) const;
   bool hand_over(Team& team, double seconds);
   Index unheld_on(const Machine& machine) const;
+  Index room_for_saves(const Machine& machine) const;
+  void refuse_save(Machine& machine, Index bytes);
   void fill_floor(Machine& machine, Index freed = 0) const;
   bool take_room(Machine& machine, const CopyId& copy, Index shard_bytes, WriteClass purpose);
   bool can_write(Solver& solver, const SaveNotice& notice);

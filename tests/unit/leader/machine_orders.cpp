@@ -174,6 +174,10 @@ std::optional<Heartbeat> Machines::heartbeat(Machine& machine) {
     beat.free_disk_bytes = unheld_on(machine) + machine.floor.held;
   beat.stored_disk_bytes = machine.stored_bytes + used_on(machine);
   beat.is_unwritable = machine.has_refused = machine.has_refused && machine.full_until > now_;
+  // As Store::try_writing does, it tries ever smaller files.
+  if (machine.refused_bytes <= room_for_saves(machine)) machine.refused_bytes = 0;
+  machine.refused_bytes -= machine.refused_bytes / 64;
+  beat.is_unwritable |= machine.refused_bytes > 0;
   if (machine.hung_until <= now_) machine.disk_tried_at.reset();
   beat.is_hung = now_ - machine.disk_tried_at.value_or(now_) > kHungSeconds;
   beat.testimony = {machine.mark};

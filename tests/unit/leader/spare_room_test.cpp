@@ -249,6 +249,30 @@ TEST(SpareRoom, ADrainWaitsForTheRackOfAFallbackThatWentForRoom) {
   expect_new_saves_to_survive(run, 2);
 }
 
+TEST(SpareRoom, ADrainThatBeginsAfterThatFallbackHasGoneWaitsToo) {
+  WideJob run(25, 4, kEndless, 5);
+  for (auto& [name, machine] : run.world.machines.all) leave_room(machine, 1000);
+  run.stop({23, 24});
+  expect_new_saves_to_survive(run, 1);
+  run.world.ask("drain", "w0024");
+  run.world.run_for(20);
+  if (run.world.leader().workers()[24]["state"] == "drained") run.stop({24, 25});
+  run.start({23, 24});
+  expect_new_saves_to_survive(run, 2);
+}
+
+TEST(SpareRoom, AWorkerThatIsDrainedStaysSoWhenAFallbackGoesForRoom) {
+  WideJob run("aaaaabbbbbbcccccdddddeeeee", 8);
+  run.drain({5, 6});
+  run.stop({25, 26});
+  run.world.ask("extend", run.job, {{"steps", kEndless}});
+  run.world.run_until([&] { return run.world.seen[run.job].step > 10; }, 10);
+  for (auto& [name, machine] : run.world.machines.all) leave_room(machine, 1000);
+  for (const double end = run.world.now + 20; run.world.now < end; run.world.tick())
+    ASSERT_EQ(run.world.leader().workers()[5]["state"], "drained");
+  EXPECT_GT(progress_of(run.world.store, run.job)->owed.racks, 1);
+}
+
 TEST(SpareRoom, ADrainThatMakesALargeClusterSmallWaitsIfTheOtherRacksAreTooFew) {
   for (const Index steps : {Index{10}, kEndless}) {
     WideJob wide(24, 4, steps, 8);

@@ -2,6 +2,7 @@
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/goal.hpp"
+#include "cluster/leader/data/leftovers.hpp"
 #include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/machines/claims.hpp"
@@ -11,6 +12,16 @@
 
 namespace millrace::leader {
 namespace {
+
+constexpr std::string_view kWaysOut =
+    "add a worker or free a disk, or else stop it and `millrace node remove` it to accept less "
+    "protection";
+
+std::string cannot_protect(std::string_view what, const JobId& id) {
+  return fmt::format(
+      "the other workers that have room cannot protect the data of {} {} as well; {}", what, id,
+      kWaysOut);
+}
 
 bool saves_on(const Job& job, const NodeName& node) {
   return job.run && std::ranges::any_of(job.placements, [&](const Placement& placement) {
@@ -70,21 +81,21 @@ std::optional<std::string> why_still_draining(const Cluster& cluster, const Work
           "the machines that have the rest, or delete that {0}",
           what, id.job);
     if (worker.is_doomed()) continue;
-    if (dataset.repairs.empty() && !can_go_elsewhere(dataset))
-      return fmt::format(
-          "the other workers that have room cannot protect the data of {} {} as well; add a worker "
-          "or free a disk, or else stop it and `millrace node remove` it to accept less protection",
-          what, id.job);
+    if (!dataset.repairs.empty() || can_go_elsewhere(dataset)) continue;
+    if (!dataset.lacks_room_on.empty() && is_about_to_free_room(cluster, dataset))
+      return fmt::format("the data of {} {} waits for the room that its replaced copies take", what,
+                         id.job);
+    return cannot_protect(what, id.job);
   }
   if (!worker.is_doomed()) {
-    for (const auto& [id, job] : cluster.jobs)
+    for (const auto& [id, job] : cluster.jobs) {
       if (owes_racks_to(cluster, job, worker))
         return fmt::format(
-            "the saves of job {} should survive the loss of {} racks, and lack room for that; add "
-            "a "
-            "worker or free a disk, or else stop it and `millrace node remove` it to accept less "
-            "protection",
-            id, goal_of(cluster, job).racks);
+            "the saves of job {} should survive the loss of {} racks, and lack room for that; {}",
+            id, goal_of(cluster, job).racks, kWaysOut);
+      if (!worker.claim && saves_on(job, worker.name()))
+        return cannot_protect("job", job.shown_id());
+    }
     return std::nullopt;
   }
   const auto has_room = [&](const StorageNode& node) {

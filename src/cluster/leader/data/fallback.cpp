@@ -139,13 +139,22 @@ void stand_in(Cluster& cluster, Job& job, const SavePoint& fallback, bool lacks_
   cluster.touch(job.id);
 }
 
+// Those that the dataset does not need may have been shown as drained, and must stay so.
+void hold_up_drains(Cluster& cluster, Job& job, const SavePoint& point) {
+  OwedRacks& owed = job.progress().owed;
+  const Dataset* const dataset = dataset_of(cluster, job, point);
+  if (owed.racks == 0 || dataset == nullptr) return;
+  for (const auto& [name, worker] : cluster.workers)
+    if (worker.record.drained && needs_worker(cluster, *dataset, worker) &&
+        owed.draining.insert(name).second)
+      cluster.touch(job.id);
+}
+
 void let_go_for_room(Cluster& cluster, Job& job, const SavePoint& fallback) {
   stand_in(cluster, job, fallback, true);
-  OwedRacks& owed = job.progress().owed;
   if (const Index racks = Scales(cluster, job).wanted_of(fallback).racks; racks > 1) {
-    owed.racks = std::max(owed.racks, racks);
-    for (const NodeName& node : holders_of(cluster, *dataset_of(cluster, job, fallback)))
-      if (cluster.workers.at(node).record.drained) owed.draining.insert(node);
+    job.progress().owed.racks = std::max(job.progress().owed.racks, racks);
+    hold_up_drains(cluster, job, fallback);
   }
   tell(cluster, job, "save", fmt::format("{} is let go, since saves lack room", name_of(fallback)));
 }
@@ -248,6 +257,7 @@ bool would_weaken(const Cluster& cluster, const Job& job) {
 
 void advance_save(Cluster& cluster, Job& job, const DatasetId& save, const Row& row) {
   Progress& progress = job.progress();
+  hold_up_drains(cluster, job, progress.last_save());
   progress.fallbacks.push_back(progress.last_save());
   progress.save = save;
   progress.saved_row = row;
@@ -309,6 +319,7 @@ void tend_fallbacks(Cluster& cluster, Job& job) {
     progress.owed = {};
     cluster.touch(job.id);
   }
+  hold_up_drains(cluster, job, progress.last_save());
   drop_needless_fallbacks(cluster, job);
   watch_room(cluster, job);
 }

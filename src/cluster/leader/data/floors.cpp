@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "cluster/leader/data/save_points.hpp"
 #include "cluster/leader/data/shares.hpp"
 #include "cluster/leader/machines/claims.hpp"
 #include "cluster/leader/machines/disks.hpp"
@@ -37,16 +38,25 @@ Index room_of_a_copy(Index shard_bytes, Index data_fragments) {
   return bytes + bytes / kSlackShare + kRoomBesideAFile;
 }
 
+// Saves grow and shrink with their statistics, and with how well they are coded.
+Index smallest_shard(const Cluster& cluster, const Job& job) {
+  const Case& settings = job.spec().settings;
+  const Index plain = saved_bytes_per_point(settings) *
+                      job.next.attempt->layout.block(Rank(0), settings.grid).size();
+  const Dataset* const last = dataset_of(cluster, job, job.progress().last_save());
+  if (last == nullptr || last->id().kind != DatasetKind::save) return plain;
+  const Index least =
+      std::ranges::min_element(last->next.manifest.shards, {}, &ShardRecord::bytes)->bytes;
+  const Index unit = ceil_div(plain, Index{8});  // since each change of a floor costs a letter
+  return least >= plain ? plain : least / unit * unit;
+}
+
 void add_next_save(const Cluster& cluster, const Job& job, CopiesByWorker& floors) {
   const LiveAttempt& run = *job.run;
   const Index records = rounded_up(records_of_a_rank(job));
-  // Saves grow and shrink with their statistics. Two of the largest must fit in the room of the
-  // smallest and of the floor.
-  const Case& settings = job.spec().settings;
+  // Two of the largest must fit in the room of the smallest and of the floor.
   const Index largest = run.estimate.state_bytes;
-  const Index smallest = saved_bytes_per_point(settings) *
-                         job.next.attempt->layout.block(Rank(0), settings.grid).size();
-  const Index shard = largest + std::max<Index>(largest - smallest, 0);
+  const Index shard = largest + std::max<Index>(largest - smallest_shard(cluster, job), 0);
   const auto room_of = [&](Index data_fragments) {
     return room_of_a_copy(shard, data_fragments) + room_of_a_copy(records, data_fragments);
   };
@@ -70,7 +80,7 @@ struct Disk {
   bool is_pooled = false;
 
   // No worker can use another's floor. So if copies and floors have filled the disk and one worker
-  // has run out, all give theirs up until the saves in flight have ended.
+  // has run out, all give theirs up until a save has committed.
   bool pools_its_floors(bool is_saving) const {
     const bool has_pooled = is_saving && asked_before == 0;
     return workers.size() > 1 && std::ranges::any_of(workers, [&](const Worker* worker) {
@@ -91,7 +101,8 @@ void update_floors(Cluster& cluster) {
   bool is_restarting = false, is_saving = false;
   for (const auto& [id, job] : cluster.jobs) {
     if (job.run) add_next_save(cluster, job, floors);
-    is_saving = is_saving || (job.run && !job.run->saves.empty());
+    is_saving =
+        is_saving || (job.run && (!job.run->saves.empty() || !job.run->save_trouble.empty()));
     is_restarting =
         is_restarting || (job.life().has_workers() && (!job.run || job.placements.empty()));
   }

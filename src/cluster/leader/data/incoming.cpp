@@ -13,7 +13,7 @@ constexpr double kSendingSeconds = 60;
 
 struct Disk {
   double workers = 0;
-  double spare = 0;  // in bytes, after the next save of each rank on it
+  double spare = 0;  // in bytes, above the floors
   bool has_ranks = false;
 };
 
@@ -23,17 +23,8 @@ std::map<std::string, Disk> disks_of(const Cluster& cluster) {
     const Worker& worker = cluster.workers.at(node.name);
     Disk& disk = disks[worker.disk()];
     ++disk.workers;
-    disk.spare = std::max(disk.spare, static_cast<double>(usable_bytes(worker)));
-  }
-  for (const auto& [id, job] : cluster.jobs) {
-    if (!job.run) continue;
-    for (const Member& member : job.members()) {
-      const Worker* const worker = find(cluster.workers, member.name);
-      Disk* const disk = worker != nullptr ? find(disks, worker->disk()) : nullptr;
-      if (disk == nullptr) continue;
-      disk->spare -= static_cast<double>(job.run->estimate.save_disk_bytes);
-      disk->has_ranks = true;
-    }
+    disk.spare = std::max(disk.spare, static_cast<double>(room_on(worker, WriteClass::other)));
+    disk.has_ranks |= worker.claim.has_value();
   }
   return disks;
 }

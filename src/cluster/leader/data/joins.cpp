@@ -103,7 +103,7 @@ Candidate candidate_of(const Cluster& cluster, const Job& job, const Dataset& da
 Index most_shard_bytes(const Job& job) {
   std::vector<Index> room;
   room.reserve(job.run->members.size());
-  for (const Worker* member : job.run->members) room.push_back(room_for_a_shard(job, *member));
+  for (const Worker* member : job.run->members) room.push_back(room_for_a_shard(*member));
   const auto median = room.begin() + std::ssize(room) / 2;
   std::ranges::nth_element(room, median);
   return std::min(*median, kMostShardBytes);

@@ -2,9 +2,7 @@
 
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/data/goal.hpp"
-#include "cluster/leader/data/needs.hpp"
 #include "cluster/leader/data/strays.hpp"
-#include "cluster/leader/machines/health.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -37,19 +35,6 @@ bool is_at_rest(const Cluster& cluster, const Dataset& dataset) {
          !is_set_aside(cluster, dataset) && !cluster.uploads.contains(dataset.id().job);
 }
 
-bool has_all_that_is_asked(const Cluster& cluster, const Dataset& dataset) {
-  Protection wanted =
-      strongest(goal_of(cluster, racks_had(cluster, dataset)), {kFullProtection.workers});
-  if (cluster.now < cluster.room_wanted_until) wanted = up_to_one_rack(wanted);
-  // A worker that is being drained keeps its copies until they are replaced, which may take this
-  // room.
-  const auto counts = [](const Worker& worker) {
-    return !worker.record.down && !worker.is_doomed();
-  };
-  return dataset.protection &&
-         Needs(cluster, wanted, nodes_where(cluster, counts)).gives(&dataset, wanted);
-}
-
 std::set<NodeName> may_have_leftovers(const Dataset& dataset) {
   std::set<NodeName> holders = dataset.next.copies.former_holders();
   holders.insert(dataset.unknown_holders.begin(), dataset.unknown_holders.end());
@@ -63,17 +48,57 @@ bool is_named(const Dataset& dataset, Rank rank, const NodeName& node, CopyKind 
   });
 }
 
+// Says for one round whose leftovers may go.
+class Judge {
+ public:
+  explicit Judge(const Cluster& cluster) : cluster_(cluster) {}
+
+  // With `has_seen_all`, no leftovers can turn up besides those that have been listed.
+  bool lets_go(const Dataset& dataset, const ShardRecord& shard, bool has_seen_all) {
+    // A worker that is being drained keeps its copies until they are replaced, which may take this
+    // room.
+    if (sites_.empty())
+      for (const auto& [name, worker] : cluster_.workers)
+        if (!worker.record.down && !worker.is_doomed()) sites_[name] = {worker.rack()};
+    const Placement sound = only_where(shard.placement, [&](const NodeName& node) {
+      return sites_.contains(node) && dataset.next.copies.counts(shard.rank, node);
+    });
+    const Protection present = protection_at(sound, sites_), wanted = wanted_of(dataset);
+    if (present >= wanted) return true;
+    // Those that cannot make up what it lacks must not keep out the copies that would.
+    return !dataset.lacks_room_on.empty() && has_seen_all && present >= up_to_full(wanted) &&
+           present >= protection_at(with_strays(dataset, shard.rank, {shard.placement, sound},
+                                                sites_, [](const NodeName&) { return true; }),
+                                    sites_);
+  }
+
+ private:
+  Protection wanted_of(const Dataset& dataset) {
+    const auto [goal, is_new] = goals_.try_emplace(racks_had(cluster_, dataset));
+    if (is_new) goal->second = strongest(goal_of(cluster_, goal->first), {kFullProtection.workers});
+    return cluster_.now < cluster_.room_wanted_until ? up_to_one_rack(goal->second) : goal->second;
+  }
+
+  const Cluster& cluster_;
+  Sites sites_;
+  std::map<Index, Protection> goals_;  // by the racks that data has had
+};
+
 // Has the former holders list their files, the shards with leftovers checked, and those deleted.
-void advance(Cluster& cluster, Dataset& dataset) {
+void advance(Cluster& cluster, Dataset& dataset, Judge& judge) {
   Clearing& clearing = *dataset.clearing;
   const bool may_check = cluster.now >= clearing.check_at;
-  bool is_listed = true;
+  bool is_listed = true, are_up = true;
   const std::set<NodeName> holders = may_have_leftovers(dataset);
   for (const NodeName& name : holders)
-    if (Worker* const worker = find(cluster.workers, name))
+    if (Worker* const worker = find(cluster.workers, name)) {
       is_listed &= !ask_for_listing(cluster, dataset, *worker);
+      are_up &= worker->up() && worker->checked_at != kLongAgo;
+    }
   clearing.is_done = is_listed;
-  for (const auto& [rank, copies] : dataset.strays.copies)
+  for (const auto& [rank, copies] : dataset.strays.copies) {
+    const ShardRecord* const shard = find_shard(dataset.next.manifest, rank);
+    if (shard == nullptr || !judge.lets_go(dataset, *shard, is_listed && are_up)) continue;
     for (const auto& [name, kind] : copies) {
       Worker* const worker = find(cluster.workers, name);
       if (worker == nullptr || !worker->up() || !holders.contains(name) ||
@@ -90,6 +115,7 @@ void advance(Cluster& cluster, Dataset& dataset) {
         dataset.inspect_at = cluster.now;
       }
     }
+  }
   if (may_check) clearing.check_at = cluster.now + kCheckAgainSeconds;
   if (clearing.is_done) dataset.strays = {};
 }
@@ -97,9 +123,11 @@ void advance(Cluster& cluster, Dataset& dataset) {
 }  // namespace
 
 void tend_leftovers(Cluster& cluster) {
+  note_end_of_holds(cluster);
   for (auto& [name, worker] : cluster.workers) worker.leftovers.clear();
   const std::set<DatasetId> in_use = datasets_in_use(cluster);
   Index begun = 0;
+  Judge judge(cluster);
   for (auto& [id, dataset] : cluster.datasets) {
     std::optional<Clearing>& clearing = dataset.clearing;
     const bool rests = is_at_rest(cluster, dataset) && !in_use.contains(id);
@@ -109,11 +137,9 @@ void tend_leftovers(Cluster& cluster) {
     if (rests && !clearing && begun < kMostBegunInRound) {
       clearing = {.as_of = cluster.health_changes, .protection = dataset.protection};
       clearing->is_done = may_have_leftovers(dataset).empty();
-      if (clearing->is_done) continue;
-      clearing->is_done = !has_all_that_is_asked(cluster, dataset);
-      ++begun;
+      if (!clearing->is_done) ++begun;
     }
-    if (clearing && !clearing->is_done) advance(cluster, dataset);
+    if (clearing && !clearing->is_done) advance(cluster, dataset, judge);
   }
 }
 
@@ -124,6 +150,21 @@ bool is_clearing_leftovers(const Cluster& cluster) {
     return clearing && !clearing->is_done &&
            cluster.now < clearing->check_at - kCheckAgainSeconds + kRestSeconds;
   });
+}
+
+// A new leader's hold puts that off.
+bool is_about_to_free_room(const Cluster& cluster, const Dataset& dataset) {
+  return cluster.now - dataset.changed_at < kHoldSeconds + kRestSeconds &&
+         !(dataset.clearing && dataset.clearing->is_done) && !may_have_leftovers(dataset).empty();
+}
+
+std::set<NodeName> about_to_free_room(const Cluster& cluster) {
+  std::set<NodeName> names;
+  for (const auto& [id, dataset] : cluster.datasets)
+    if (is_about_to_free_room(cluster, dataset))
+      for (const NodeName& name : dataset.next.copies.former_holders())
+        if (dataset.nodes.contains(name)) names.insert(name);
+  return names;
 }
 
 std::vector<Listing> leftovers_on(const Cluster& cluster, const Worker& worker) {

@@ -120,6 +120,8 @@ bool Repairer::update_nodes() {
   staying_.clear();
   sites_.clear();
   move_.clear();
+  with_room_.clear();
+  roomy_ = Targets();
   for (const auto& [name, worker] : cluster_.workers) {
     const StorageNode node = worker.node();
     const auto [rack, is_new] = racks_.try_emplace(name, node.rack);
@@ -162,10 +164,14 @@ void Repairer::watch_heartbeats() {
 }
 
 void Repairer::update_room() {
-  std::vector<StorageNode> with_room;
+  std::vector<const Worker*> with_room;
+  for (const auto& [name, worker] : cluster_.workers)
+    if (room_on(worker, WriteClass::other) > 0) with_room.push_back(&worker);
+  if (std::exchange(with_room_, with_room) == with_room) return;
+  std::vector<StorageNode> nodes;
   for (const StorageNode& node : targets_.nodes())
-    if (room_on(cluster_.workers.at(node.name), WriteClass::other) > 0) with_room.push_back(node);
-  if (with_room != with_room_) roomy_ = Targets(with_room_ = std::move(with_room));
+    if (room_on(cluster_.workers.at(node.name), WriteClass::other) > 0) nodes.push_back(node);
+  roomy_ = Targets(std::move(nodes));
 }
 
 Repairer::Aim Repairer::aim_for(const Dataset& dataset) {
@@ -301,8 +307,7 @@ bool Repairer::may_hear(const Worker& owner, const Worker& worker) const {
 }
 
 // A shard that lacks nothing but a rack which even shares do not give takes only spare room.
-std::function<Index(const Worker&)> Repairer::room_for(const Holdings& holdings,
-                                                       WriteClass purpose) const {
+RoomOf Repairer::room_for(const Holdings& holdings, WriteClass purpose) const {
   if (purpose == WriteClass::other && aim_.is_stretched && !must_leave(holdings) &&
       protection_at(holdings.sound, sites_) >= up_to_one_rack(aim_.best))
     return spare_bytes;
@@ -310,11 +315,12 @@ std::function<Index(const Worker&)> Repairer::room_for(const Holdings& holdings,
 }
 
 Means Repairer::means_for(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings,
-                          WriteClass purpose) {
+                          WriteClass purpose, const std::set<NodeName>& cramped) {
   const std::set<NodeName>& avoided = dataset.care[shard.rank].avoided;
-  const auto has_room = [&shard, room = room_for(holdings, purpose)](const Worker& worker,
-                                                                     Index data_fragments) {
-    return !is_full(worker) && room(worker) >= shard.bytes / data_fragments;
+  const auto has_room = [&shard, &cramped, room = room_for(holdings, purpose)](
+                            const Worker& worker, Index data_fragments) {
+    return !is_full(worker) && !cramped.contains(worker.name()) &&
+           room(worker) >= shard.bytes / data_fragments;
   };
   const auto can_own = [&, has_room](const NodeName& name) {
     const Worker& worker = cluster_.workers.at(name);
@@ -343,19 +349,29 @@ Means Repairer::means_for(Dataset& dataset, const ShardRecord& shard, const Hold
 
 bool Repairer::rebuild(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings) {
   if (!is_worth_reading(cluster_, dataset, shard)) return false;
+  // Workers that share a disk may each have room for a copy, and not for all of theirs together.
+  std::set<NodeName> cramped;
   const auto plan_for = [&](WriteClass purpose) {
-    return plan_rebuilding(holdings, means_for(dataset, shard, holdings, purpose),
+    return plan_rebuilding(holdings, means_for(dataset, shard, holdings, purpose, cramped),
                            shard.rank.value);
   };
-  if (const std::optional<Placement> plan = plan_for(WriteClass::other)) {
-    Loads loads;
-    add_loads(loads, *plan, holdings.sound, shard.bytes);
-    if (in_flight_.overfilled_by(loads, room_for(holdings, WriteClass::other)).empty())
+  while (true) {
+    const std::optional<Placement> plan = plan_for(WriteClass::other);
+    if (!plan) {
+      to_move_[dataset.id()].merge(cramped);
+      break;
+    }
+    const Loads loads = loads_of(*plan, holdings.sound, shard.bytes);
+    const RoomOf room = room_for(holdings, WriteClass::other);
+    if (in_flight_.overfilled_by(loads, room).empty())
       return carry_out(dataset, shard, holdings, *plan, WriteClass::other);
+    const std::size_t before = cramped.size();
+    cramped.merge(InFlight(cluster_).overfilled_by(loads, room));
+    if (cramped.size() > before) continue;
     look_again(dataset, cluster_.now + kDiskReportSeconds);
-  } else {
-    to_move_.insert(dataset.id());
+    break;
   }
+  cramped.clear();
   if (protection_at(holdings.sound, sites_).workers > kWorkersOfARescue) return false;
   const std::optional<Placement> plan = plan_for(WriteClass::rescue);
   return plan && carry_out(dataset, shard, holdings, *plan, WriteClass::rescue);
@@ -364,22 +380,18 @@ bool Repairer::rebuild(Dataset& dataset, const ShardRecord& shard, const Holding
 bool Repairer::carry_out(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings,
                          const Placement& plan, WriteClass purpose) {
   const auto is_up = is_up_in(cluster_);
+  const Loads loads = loads_of(plan, holdings.sound, shard.bytes);
   // One that has only just gone, or that a new leader has yet to hear, is soon back or lost.
-  const auto is_awaited = [&](const NodeName& node) {
-    return !is_up(node) &&
-           (node == plan.owner || copy_on(holdings.sound, node) != copy_on(plan, node));
-  };
-  if (std::ranges::any_of(nodes_of(plan), is_awaited)) return false;
+  if (!is_up(plan.owner) || !std::ranges::all_of(loads, is_up, &Loads::value_type::first))
+    return false;
   Worker& owner = cluster_.workers.at(plan.owner);
   ProtectTask task{dataset.id(), shard, shard.placement};
   task.purpose = purpose;
   task.record.placement = only_where(plan, [&](const NodeName& node) {
-    return node == plan.owner || (is_up(node) && may_hear(owner, cluster_.workers.at(node)));
+    const Worker* const worker = find(cluster_.workers, node);
+    return worker == &owner || (worker != nullptr && worker->up() && may_hear(owner, *worker));
   });
-  if (!begin(owner, dataset, std::move(task), plan)) return true;
-  Loads loads;
-  add_loads(loads, plan, holdings.sound, shard.bytes);
-  in_flight_.add(loads);
+  if (begin(owner, dataset, std::move(task), plan)) in_flight_.add(loads);
   return true;
 }
 
@@ -465,6 +477,7 @@ void Repairer::take_report(Worker& worker, const RepairReport& report) {
   const Repair* const repair = find(worker.repairs, report.id);
   if (repair == nullptr) return;
   look_again(cluster_.datasets.at(repair->task.dataset), cluster_.now + kFollowUpSeconds);
+  for (const NodeName& full : report.result.full) to_move_[repair->task.dataset].insert(full);
   take_verdicts(cluster_, worker, report, sites_);
   // Its place is free for one of the datasets that wait for this worker.
   if (std::set<DatasetId>& waiting = waiting_[worker.name()]; !waiting.empty())

@@ -29,6 +29,13 @@ class Repairer {
     bool is_stretched = false;  // even shares would give fewer racks
   };
 
+  // The shards of a move that fit at once.
+  struct Part {
+    std::map<Rank, Placement> plans;
+    std::set<NodeName> overfilled;  // by the others
+    bool reaches_aim = false;
+  };
+
   bool update_nodes();
   void watch_heartbeats();
   void update_room();
@@ -41,12 +48,15 @@ class Repairer {
   // Whether a task may count on the worker, and whether one on `owner` may call it.
   bool is_fit(const Worker& worker) const;
   bool may_hear(const Worker& owner, const Worker& worker) const;
-  std::function<Index(const Worker&)> room_for(const Holdings& holdings, WriteClass purpose) const;
+  RoomOf room_for(const Holdings& holdings, WriteClass purpose) const;
+  // Nothing is to be written on those that are `cramped`.
   Means means_for(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings,
-                  WriteClass purpose);
+                  WriteClass purpose, const std::set<NodeName>& cramped);
   // A *move* gives a new code to those of a dataset's shards that their own cannot protect.
   void tend_moves();
-  void plan_move(Dataset& dataset);
+  void plan_move(Dataset& dataset, std::set<NodeName> cramped);
+  Part plan_part(Dataset& dataset, std::vector<StorageNode> targets, const Protection& aim,
+                 const RoomOf& room, const std::set<NodeName>& cramped);
   void advance_move();
   // Each of these returns whether it has dealt with the shard for now.
   bool rebuild(Dataset& dataset, const ShardRecord& shard, const Holdings& holdings);
@@ -73,12 +83,12 @@ class Repairer {
   Sites sites_;                       // up, or only just lost
   std::vector<StorageNode> staying_;  // of those, the ones that are not drained
   Targets targets_;
-  std::vector<StorageNode> with_room_;  // the targets that have some above their floors
-  Targets roomy_;                       // the same
+  std::vector<const Worker*> with_room_;  // the workers that have some above their floors
+  Targets roomy_;                         // the targets among them
   InFlight in_flight_;
   double moves_from_ = 0;
   bool are_moves_held_ = false;
-  std::set<DatasetId> to_move_;
+  std::map<DatasetId, std::set<NodeName>> to_move_;  // with the workers where no fill has fitted
   DatasetId moving_;
   std::map<Rank, Placement> move_;  // of its shards that have yet to begin
   std::map<Index, Aim> aims_;

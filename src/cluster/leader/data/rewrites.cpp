@@ -11,13 +11,13 @@
 namespace millrace::leader {
 namespace {
 
-constexpr Index kRoomForAByte = 8;  // on a disk, for each byte of a shard, beyond the next save
+constexpr Index kRoomForAByte = 8;  // on a disk, for each byte of a shard, above its floor
 constexpr Index kMostTries = 4;     // of one shard
 constexpr Index kMostBegunInRound = 256;
 constexpr std::size_t kMostTasksOfAWorker = 2;
 
 // One that holds some of the sources if it can be, and another with each try and each join.
-Worker* choose_owner(Cluster& cluster, const Job& job, const ProtectTask& task, Index turn) {
+Worker* choose_owner(Cluster& cluster, const ProtectTask& task, Index turn) {
   const std::vector<ShardRecord>& near = task.parts.back().shards;
   const Index count = std::ssize(near), others = std::ssize(cluster.storage);
   const Index first = task.dataset.attempt.value + task.record.rank.value + turn;
@@ -26,7 +26,7 @@ Worker* choose_owner(Cluster& cluster, const Job& job, const ProtectTask& task, 
         find(cluster.workers, n < count ? near[(first + n) % count].placement.owner
                                         : cluster.storage[(first + n) % others].name);
     if (worker != nullptr && worker->up() && !worker->record.drained && !is_full(*worker) &&
-        room_for_a_shard(job, *worker) >= task.record.bytes)
+        room_for_a_shard(*worker) >= task.record.bytes)
       return worker;
   }
   return nullptr;
@@ -42,8 +42,8 @@ bool names_a_leaver(const Cluster& cluster, const Placement& placement) {
 
 }  // namespace
 
-Index room_for_a_shard(const Job& job, const Worker& worker) {
-  return (usable_bytes(worker) - (job.run ? job.run->estimate.save_disk_bytes : 0)) / kRoomForAByte;
+Index room_for_a_shard(const Worker& worker) {
+  return room_on(worker, WriteClass::other) / kRoomForAByte;
 }
 
 Rewrite rewrite_of(const Cluster& cluster, const Manifest& manifest) {
@@ -65,7 +65,7 @@ bool begin_shards(Cluster& cluster, const Job& job, Rewrite& rewrite,
     task.source = Placement{};
     Index& tries = rewrite.tries[number];
     if (task.parts.empty() || tries == kMostTries) return false;
-    Worker* const owner = choose_owner(cluster, job, task, tries);
+    Worker* const owner = choose_owner(cluster, task, tries);
     if (owner == nullptr) return false;
     if (owner->repairs.size() >= kMostTasksOfAWorker) {
       rewrite.to_begin.push_back(number);

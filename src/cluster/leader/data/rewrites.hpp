@@ -6,7 +6,7 @@
 namespace millrace::leader {
 
 // The largest shard that the worker can own, with its share of the others' fragments.
-Index room_for_a_shard(const Job& job, const Worker& worker);
+Index room_for_a_shard(const Worker& worker);
 
 // For writing all the shards of a dataset again.
 Rewrite rewrite_of(const Cluster& cluster, const Manifest& manifest);

@@ -5,6 +5,7 @@
 #include "cluster/leader/data/datasets.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "planning/kept_data.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -24,6 +25,22 @@ Index most_free_bytes(const Cluster& cluster, const Worker& worker) {
                             : 0;
   return std::max<Index>(
       worker.info().memory_bytes - solvers - worker.stored_disk_bytes.value_or(0), 0);
+}
+
+// A plan counts on a large cluster's code. A small one's takes more, and a disk gets as much of
+// that as it has of the workers, or as the job's ranks have.
+double excess_over_plan(const Cluster& cluster, const Job& job, const Worker& worker,
+                        const Estimate& need) {
+  if (std::ssize(cluster.workers) > kNarrowCode.fragments() || need.state_bytes == 0) return 1;
+  const Index workers = std::max<Index>(size_of(cluster), 1);
+  const Index sharing = std::ranges::count_if(
+      cluster.workers, [&](const auto& entry) { return entry.second.disk() == worker.disk(); });
+  const double part = static_cast<double>(std::min(std::max(sharing, job.spec().wanted), workers)) /
+                      static_cast<double>(workers);
+  const double copies = 1 + part * (copies_among(workers) - 1);
+  return std::max(
+      copies * static_cast<double>(need.state_bytes) / static_cast<double>(need.save_disk_bytes),
+      1.0);
 }
 
 }  // namespace
@@ -153,7 +170,10 @@ Index Room::disk_offered(const Worker& worker) const {
 Index Room::disk_needed(const Worker& worker, const Estimate& need) const {
   if (job_.run && is_member(worker)) return 0;  // a save in flight may have taken it
   const Progress& progress = job_.progress();
-  if ((!progress.save && !job_.is_rebuild()) || !job_.durable) return need.disk_bytes;
+  if (!progress.save && !job_.is_rebuild())
+    return static_cast<Index>(static_cast<double>(need.disk_bytes) *
+                              excess_over_plan(cluster_, job_, worker, need));
+  if (!job_.durable) return need.disk_bytes;
   if (is_member(worker)) return need.save_disk_bytes;
   const bool lacks_credit = as_if_alone_ || !progress.save || newcomers_.contains(&worker);
   const Index held = lacks_credit ? 0 : bytes_of_last_save_on(worker);

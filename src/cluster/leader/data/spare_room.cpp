@@ -1,9 +1,7 @@
 #include "cluster/leader/data/spare_room.hpp"
 
 #include "cluster/leader/data/goal.hpp"
-#include "cluster/leader/data/reach.hpp"
 #include "cluster/leader/machines/disks.hpp"
-#include "cluster/leader/machines/health.hpp"
 #include "saving/rebuilding.hpp"
 
 namespace millrace::leader {
@@ -37,10 +35,19 @@ Stretch stretch_for(const Cluster& cluster, const Job& job, std::span<const Stor
           shares_of_room(cluster, shard_bytes)};
 }
 
-void add_loads(Loads& loads, const Placement& plan, const Placement& sound, Index shard_bytes) {
-  for (const NodeName& node : nodes_of(plan))
-    if (const CopyKind kind = copy_on(plan, node).value(); copy_on(sound, node) != kind)
-      loads[node] += shard_bytes / kind.data_fragments;
+Loads loads_of(const Placement& plan, const Placement& sound, Index shard_bytes) {
+  Loads loads;
+  const auto add = [&](const NodeName& node) {
+    if (const auto kind = copy_on(plan, node); kind && copy_on(sound, node) != kind)
+      loads[node] = shard_bytes / kind->data_fragments;
+  };
+  add(plan.owner);
+  const bool keeps_its_code = plan.data_fragments == sound.data_fragments;
+  for (std::size_t place = 0; place < plan.holders.size(); ++place)
+    if (!keeps_its_code || place >= sound.holders.size() ||
+        plan.holders.kept()[place] != sound.holders.kept()[place])
+      add(plan.holders[place]);
+  return loads;
 }
 
 void InFlight::age() {
@@ -55,8 +62,7 @@ void InFlight::add(const Loads& loads) {
   for (const auto& [name, bytes] : loads) by_disk_[0][cluster_.workers.at(name).disk()] += bytes;
 }
 
-std::set<NodeName> InFlight::overfilled_by(const Loads& loads,
-                                           const std::function<Index(const Worker&)>& room) {
+std::set<NodeName> InFlight::overfilled_by(const Loads& loads, const RoomOf& room) {
   age();
   std::set<NodeName> overfilled;
   std::unordered_map<std::string, Index> added;
@@ -74,34 +80,6 @@ std::set<NodeName> InFlight::overfilled_by(const Loads& loads,
 bool InFlight::is_empty() {
   age();
   return by_disk_[0].empty() && by_disk_[1].empty();
-}
-
-Recoding place_anew(const Cluster& cluster, std::span<const ShardRecord> sound,
-                    std::span<const NodeName> owners, std::vector<StorageNode> targets,
-                    const Protection& aim, InFlight& in_flight) {
-  const Index largest = std::ranges::max(sound, {}, &ShardRecord::bytes).bytes;
-  // A disk that could not take an even share is left out.
-  const Index share = 2 * largest * std::ssize(sound) / std::max<Index>(std::ssize(targets), 1);
-  Recoding recoding;
-  std::erase_if(targets, [&](const StorageNode& node) {
-    if (spare_bytes(cluster.workers.at(node.name)) > share) return false;
-    recoding.lacks_room_on.insert(node.name);
-    return true;
-  });
-  // The code and its places follow from the racks alone, and only then is it asked whether they
-  // fit.
-  const std::vector<StorageNode> up = up_nodes(cluster);
-  recoding.placements = place_within_reach(
-      cluster, owners, targets, up,
-      {aim.racks, [](const NodeName&) { return std::numeric_limits<double>::infinity(); }});
-  Loads loads;
-  for (std::size_t n = 0; n < sound.size(); ++n)
-    add_loads(loads, recoding.placements[n], sound[n].placement, sound[n].bytes);
-  if (std::set<NodeName> overfilled = in_flight.overfilled_by(loads, spare_bytes);
-      !overfilled.empty())
-    return {.lacks_room_on = std::move(overfilled)};
-  if (protection_of(recoding.placements, up) >= aim) recoding.lacks_room_on.clear();
-  return recoding;
 }
 
 }  // namespace millrace::leader

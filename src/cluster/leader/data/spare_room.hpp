@@ -6,6 +6,8 @@
 
 namespace millrace::leader {
 
+using RoomOf = std::function<Index(const Worker&)>;
+
 Index spare_bytes(const Worker& worker);
 
 // What brings a job's new shards on `nodes` up to its goal, if each may come to `shard_bytes`.
@@ -14,8 +16,8 @@ Stretch stretch_for(const Cluster& cluster, const Job& job, std::span<const Stor
 
 // By worker.
 using Loads = std::map<NodeName, Index>;
-// Adds the bytes of those copies of `plan` that `sound` lacks.
-void add_loads(Loads& loads, const Placement& plan, const Placement& sound, Index shard_bytes);
+// The bytes of those copies of `plan` that `sound` lacks.
+Loads loads_of(const Placement& plan, const Placement& sound, Index shard_bytes);
 
 // The bytes of repairs that have begun too lately to show in the workers' reports.
 class InFlight {
@@ -24,8 +26,7 @@ class InFlight {
 
   void add(const Loads& loads);
   // The workers whose disks would have to take more than `room`, with what is in flight.
-  std::set<NodeName> overfilled_by(const Loads& loads,
-                                   const std::function<Index(const Worker&)>& room);
+  std::set<NodeName> overfilled_by(const Loads& loads, const RoomOf& room);
   bool is_empty();
 
  private:
@@ -35,14 +36,5 @@ class InFlight {
   std::array<std::unordered_map<std::string, Index>, 2> by_disk_;  // of this period and the last
   double period_ends_ = 0;
 };
-
-// For shards that are placed as if they were new. Each owner has its shard in `sound`, or takes it.
-struct Recoding {
-  std::vector<Placement> placements;
-  std::set<NodeName> lacks_room_on;  // if so, they fall short of the aim, or there are none
-};
-Recoding place_anew(const Cluster& cluster, std::span<const ShardRecord> sound,
-                    std::span<const NodeName> owners, std::vector<StorageNode> targets,
-                    const Protection& aim, InFlight& in_flight);
 
 }  // namespace millrace::leader
