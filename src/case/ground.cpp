@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "case/bisection.hpp"
+#include "case/dead_ends.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -162,12 +163,26 @@ void count_hidden_fluid(const Grid& grid, std::span<const double> hidden,
   }
 }
 
-Ground::Component component_of(const Case& settings, int component, Index planes) {
+std::vector<float> rates_of(const Case& settings, int component, const Box& held) {
+  std::vector<float> rates(held.size());
+  const Index columns = held.z.size() * held.x.size();
+  Index place = 0;
+  for (Index k = held.z.begin; k < held.z.end; ++k)
+    for (Index i = held.x.begin; i < held.x.end; ++i, ++place) {
+      const Column column(settings, component, k, i);
+      for (Index j = 0; j < held.y.end; ++j)
+        rates[j * columns + place] = static_cast<float>(column.rate(j));
+    }
+  return rates;
+}
+
+Ground::Component component_of(const Case& settings, int component, const Box& held,
+                               std::vector<float> rates) {
   const Grid& grid = settings.grid;
-  const Box period = relief_of(settings).period(grid),
-            columns = columns_of(relief_of(settings), grid);
-  std::vector<float> rates(planes * columns.size()), shares(rates.size());
-  std::vector<double> points(grid.ny()), volume(grid.ny());  // that are solid
+  const Box period = relief_of(settings).period(grid), columns{{0, 1}, held.z, held.x};
+  const Index planes = held.y.end;
+  std::vector<float> shares(rates.size());
+  std::vector<double> points(grid.ny()), volume(grid.ny());  // that lie in the ground
   std::vector<double> hidden(planes);
   Index place = 0;
   for (Index k = columns.z.begin; k < columns.z.end; ++k)
@@ -176,11 +191,14 @@ Ground::Component component_of(const Case& settings, int component, Index planes
       const double of_cubes = column.share_of_cubes();
       bool is_lowest = true;
       for (Index j = 0; j < planes; ++j) {
-        const double rate = column.rate(j);
+        float& rate = rates[j * columns.size() + place];
         const bool is_solid = rate == kRateInSolid;
         double share = is_solid ? 1 : of_cubes * part_below_crests(settings, j);
         if (is_lowest && !is_solid) share += column.share_of_floor(j);
-        rates[j * columns.size() + place] = static_cast<float>(rate);
+        if (rate == kClosedFace) {
+          rate = kRateInSolid;
+          hidden[j] += 1 - std::exchange(share, 1);
+        }
         volume[j] += shares[j * columns.size() + place] = static_cast<float>(share);
         if (is_solid) ++points[j];
         hidden[j] += column.fluid_beside_block(j);
@@ -188,13 +206,26 @@ Ground::Component component_of(const Case& settings, int component, Index planes
       }
     }
   count_hidden_fluid(grid, hidden, rates, shares, volume);
-  const Box whole{{0, grid.ny()}, period.z, period.x}, held{{0, planes}, columns.z, columns.x};
+  const Box whole{{0, grid.ny()}, period.z, period.x};
   Ground::Component found{MapLines(whole, held, rates), MapLines(whole, held, shares)};
   for (Index j = 0; j < grid.ny(); ++j) {
     found.open_share.push_back(1 - points[j] / static_cast<double>(period.size()));
     found.volume_share.push_back(1 - volume[j] / static_cast<double>(period.size()));
   }
   return found;
+}
+
+Ground build_ground(const Case& settings) {
+  const Relief& relief = relief_of(settings);
+  Ground ground{planes_of_ground(settings)};
+  const Box columns = columns_of(relief, settings.grid),
+            held{{0, ground.planes}, columns.z, columns.x};
+  FaceRates rates;
+  for (int c = 0; c < kComponents; ++c) rates.at(c) = rates_of(settings, c, held);
+  if (relief.closes_dead_ends) close_dead_ends(held, rates);
+  for (int c = 0; c < kComponents; ++c)
+    ground.components.at(c) = component_of(settings, c, held, std::move(rates.at(c)));
+  return ground;
 }
 
 }  // namespace
@@ -207,10 +238,7 @@ std::shared_ptr<const Ground> ground_of(const Case& settings) {
   const std::lock_guard lock(mutex);
   const auto wanted = std::tie(relief_of(settings), settings.grid, settings.flow.viscosity);
   if (known != wanted) {
-    Ground built{planes_of_ground(settings)};
-    for (int c = 0; c < kComponents; ++c)
-      built.components.at(c) = component_of(settings, c, built.planes);
-    ground = std::make_shared<const Ground>(std::move(built));
+    ground = std::make_shared<const Ground>(build_ground(settings));
     known = wanted;
   }
   return ground;

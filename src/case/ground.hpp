@@ -1,8 +1,9 @@
 // A relief as the grid sees it. journal/solid-ground.md has the choices behind this.
 //
-// A point of a velocity component is *solid* if it lies in the ground, and *cut* if the surface
-// passes between it and a neighbour. Viscosity should tie a cut point to rest on the surface, which
-// is nearer than that neighbour. The difference is a damping of the point, at a *rate* of its own.
+// A point of a velocity component is *solid* if it lies in the ground or shuts a dead end, and
+// *cut* if the surface passes between it and a neighbour. Viscosity should tie a cut point to rest
+// on the surface, which is nearer than that neighbour. The difference is a damping of the point, at
+// a *rate* of its own.
 #pragma once
 
 #include <memory>
@@ -21,7 +22,7 @@ struct Ground {
     // The part of each point's volume that counts as ground. It is 1 for a solid point, so any
     // fluid in that point's cell counts with a neighbour, whose share may then be negative.
     MapLines solid_shares;
-    // For each plane of the grid: the share of its points that are not solid; and 1 less the mean
+    // For each plane of the grid: the share of its points outside the ground; and 1 less the mean
     // of their solid shares, which adds up to the fluid's true volume.
     std::vector<double> open_share, volume_share;
   };

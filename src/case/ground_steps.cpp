@@ -13,9 +13,9 @@
 namespace millrace::inline cases {
 namespace {
 
-// Parts of the friction velocity: that at which a solid point may be held, and that which a step
-// may add to the fluid unforeseen. A bluff body magnifies the second.
-constexpr double kMostSeepage = 0.007;
+// Parts of the friction velocity: that at which the ground may typically seep, and that which a
+// step may add to the fluid unforeseen. A bluff body magnifies the second.
+constexpr double kMostSeepage = 0.004;
 constexpr double kMostUnforeseen = 0.002;
 // Of its distance from a change, which a step may be longer than the step at that change.
 constexpr double kShareOfDistance = 0.05;
@@ -105,8 +105,15 @@ class Jolts {
 
 }  // namespace
 
-double rate_for_seepage(double seepage, double friction_velocity) {
-  return friction_velocity > 0 ? seepage / (kMostSeepage * friction_velocity) : 0;
+double seepage_unit(const Case& settings) {
+  const double speed = usual_speed(settings);
+  return speed > 0 ? speed * speed / settings.grid.dx() : 1;
+}
+
+double rate_for_seepage(const Case& settings, double seepage, double friction_velocity) {
+  return friction_velocity > 0
+             ? seepage * seepage_unit(settings) / (kMostSeepage * friction_velocity)
+             : 0;
 }
 
 double rate_for_jolts(const Case& settings, double time, double friction_velocity) {

@@ -1,4 +1,4 @@
-// What solid ground asks of the step, so that the flow through it stays under 1% of the friction
+// What solid ground asks of the step, so that the flow through it stays far below the friction
 // velocity. Each rate is one over the longest such step.
 #pragma once
 
@@ -10,8 +10,10 @@ namespace millrace::inline cases {
 // velocity.
 inline constexpr double kLeastFriction = 0.1;
 
-// `seepage` is the greatest velocity at which a solid point is held, over the step.
-double rate_for_seepage(double seepage, double friction_velocity);
+// An acceleration in whose units the seepage's fourth power lies well within a float's range.
+double seepage_unit(const Case& settings);
+// `seepage` is the typical velocity at which a solid point is held, over the step and that unit.
+double rate_for_seepage(const Case& settings, double seepage, double friction_velocity);
 
 // The pressure is extrapolated, so a step misses a sudden change of the force that drives the flow,
 // and its projection lets that much into the ground. Steps therefore shrink gradually towards each

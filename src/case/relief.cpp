@@ -42,7 +42,7 @@ double on_blocks(const CellMap& map, double cells_in_x, double cells_in_z) {
 using Shape = Relief::Shape;
 MILLRACE_JSON_ENUM(Shape, {Relief::Shape::sinusoid, "sinusoid"}, {Relief::Shape::cubes, "cubes"},
                    {Relief::Shape::riblets, "riblets"})
-// has_blocks is a setting of its own, which needs a later version.
+// Its two switches are settings of their own, which need a later version.
 MILLRACE_JSON(Relief, map, shape, spacing, crest, mean_height, mean_deviation, mean_slope)
 
 double Relief::height_at(const Grid& grid, double x, double z) const {

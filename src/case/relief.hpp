@@ -22,8 +22,9 @@ struct Relief {
   void survey(const Grid& grid);
   bool operator==(const Relief&) const = default;
 
-  std::optional<CellMap> map;  // if there is none, the shape is built in
-  bool has_blocks = false;     // each of its heights holds over a whole cell, sides included
+  std::optional<CellMap> map;     // if there is none, the shape is built in
+  bool has_blocks = false;        // each of its heights holds over a whole cell, sides included
+  bool closes_dead_ends = false;  // see dead_ends.hpp; a job of 0.5.0 or earlier leaves them open
   Shape shape = Shape::sinusoid;
   InPlane spacing{};  // of a built-in shape, in x and z; 0 along an axis in which it is uniform
   double crest = 0;   // the greatest height

@@ -30,6 +30,7 @@ class MeanEquations {
   terms::Terms terms;
   const bool has_forces;                       // as terms::has_forces
   const std::shared_ptr<const Ground> ground;  // null if there is none
+  const Constant<double> unit_of_seepage;
 
  private:
   double added_by_tables(const StageWeights& weights, double time, const Wall& wall,

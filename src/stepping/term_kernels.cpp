@@ -171,28 +171,36 @@ HWY_FLATTEN void hold_to_ground(const Holding& given, const TermSheets<Real>& of
 }
 
 template <class Real>
-HWY_FLATTEN double fastest_seepage(const Ground& ground, Index j, const TermSheets<Real>& sheets,
-                                   const Spacing& spacing, Patch own) {
+HWY_FLATTEN void sum_seepage(const Ground& ground, Index j, const TermSheets<Real>& sheets,
+                             double unit, const Spacing& spacing, Patch own, CellWork* groups) {
   constexpr Stage kLast = kStages.back();
   constexpr double kOfChange = kSeepageOfChange * (0.5 + kLast.node);
+  const double scale = kLast.rate / unit;
   const Spread<Real> all;
   const std::array per_length{spacing.per_dx, spacing.per_gap, spacing.per_dz};
-  Vector<Real> fastest = all(0);
-  for_each_own_vector(sheets, own, [&](const TermCells<Real>& cells, auto inside) HWY_ATTR {
-    const auto p = [&](int which, Shift shift) HWY_ATTR {
-      return pressure_at(sheets.pressures, which, cells.row, cells.cell, shift);
-    };
+  for (Index group = groups_of(own).begin; group < groups_of(own).end; ++group) {
+    LineSum<Real> squares, fourths;
+    for_each_own_vector(
+        sheets, group_of(own, group), [&](const TermCells<Real>& cells, auto inside) HWY_ATTR {
+          const auto p = [&](int which, Shift shift) HWY_ATTR {
+            return pressure_at(sheets.pressures, which, cells.row, cells.cell, shift);
+          };
 #pragma GCC unroll 3
-    for (int c = 0; c < kComponents; ++c) {
-      const Vector<Real> rise = p(0, {}) - p(0, -along(c));
-      const Vector<Real> before = p(1, {}) - p(1, -along(c));
-      const Vector<Real> held = all(per_length[c]) * multiply_add(all(kOfChange), rise - before,
-                                                                  all(kSeepageOfPressure) * rise);
-      const auto is_solid = cells.mapped(ground.components[c].rates, j).lanes == all(kRateInSolid);
-      fastest = hn::Max(fastest, inside(hn::IfThenElseZero(is_solid, hn::Abs(held))));
-    }
-  });
-  return kLast.rate * largest_lane(fastest);
+          for (int c = 0; c < kComponents; ++c) {
+            const Vector<Real> rise = p(0, {}) - p(0, -along(c));
+            const Vector<Real> before = p(1, {}) - p(1, -along(c));
+            const Vector<Real> held =
+                all(scale * per_length[c]) *
+                multiply_add(all(kOfChange), rise - before, all(kSeepageOfPressure) * rise);
+            const auto is_solid =
+                cells.mapped(ground.components[c].rates, j).lanes == all(kRateInSolid);
+            const Vector<Real> square = inside(hn::IfThenElseZero(is_solid, held * held));
+            squares.add(square);
+            fourths.add(square * square);
+          }
+        });
+    groups[group].seepage = {squares.total() / spacing.per_dy, fourths.total() / spacing.per_dy};
+  }
 }
 
 template <class Real>
@@ -418,11 +426,11 @@ void hold_to_ground(const Holding& holding, const TermSheets<Real>& sheets, Shee
 MILLRACE_IN_BOTH_PRECISIONS(hold_to_ground);
 
 template <class Real>
-double fastest_seepage(const Ground& ground, Index j, const TermSheets<Real>& sheets,
-                       const Spacing& spacing, Patch own) {
-  return MILLRACE_CHOSEN(fastest_seepage<Real>)(ground, j, sheets, spacing, own);
+void sum_seepage(const Ground& ground, Index j, const TermSheets<Real>& sheets, double unit,
+                 const Spacing& spacing, Patch own, CellWork* groups) {
+  MILLRACE_CHOSEN(sum_seepage<Real>)(ground, j, sheets, unit, spacing, own, groups);
 }
-MILLRACE_IN_BOTH_PRECISIONS(fastest_seepage);
+MILLRACE_IN_BOTH_PRECISIONS(sum_seepage);
 
 template <class Real>
 double sum_term(const terms::Plane& plane, const TermSheets<Real>& sheets, int field, Patch own) {

@@ -54,10 +54,10 @@ template <class Real>
 void hold_to_ground(const Holding& holding, const TermSheets<Real>& sheets, Sheet<Real> next,
                     CellDiagonals<Real>& diagonals, Patch patch, Ledger<Real>& ledger);
 
-// The greatest velocity at which a step like the last would hold a solid point, over that step.
+// Sets each group's seepage, for a step like the last.
 template <class Real>
-double fastest_seepage(const Ground& ground, Index j, const TermSheets<Real>& sheets,
-                       const Spacing& spacing, Patch own);
+void sum_seepage(const Ground& ground, Index j, const TermSheets<Real>& sheets, double unit,
+                 const Spacing& spacing, Patch own, CellWork* groups);
 
 // The sum of F on one field's fluctuation, over some of the tile's own rows.
 template <class Real>

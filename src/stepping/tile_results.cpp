@@ -62,9 +62,9 @@ void TileResults<Real>::measure_work(Index j, Patch own) {
     sum_work(tables.measured_forces[j], inputs, {mean.u + frame, mean.w}, tables.spacings[j], own,
              groups);
     const Ground* const ground = tables.equations.ground.get();
-    if (ground != nullptr && j < ground->planes && !own.rows.empty())
-      groups[groups_of(own).begin].seepage =
-          fastest_seepage(*ground, j, inputs, tables.spacings[j], own);
+    if (ground != nullptr && j < ground->planes)
+      sum_seepage(*ground, j, inputs, *tables.equations.unit_of_seepage, tables.spacings[j], own,
+                  groups);
   }
   const SheetQueue<Real>& velocity = sheets_.velocity().level(0);
   for (const Wall& wall : tables.equations.walls) {

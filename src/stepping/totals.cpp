@@ -23,6 +23,8 @@ enum JobValue {
   kPullZ,
   kUpperPullX,
   kUpperPullZ,
+  kSquaredSeepage,
+  kFourthOfSeepage,
   kBendOfVelocity,
   kBendOfPressure,
   kShearedBendOfPressure,
@@ -34,7 +36,6 @@ enum JobValue {
   kLargestSpeed,
   kLargestLag,
   kLargestSquaredGradient,
-  kLargestSeepage,
   kJobValues
 };
 constexpr Index kJobSums = kDivergenceOfFirst;
@@ -131,6 +132,8 @@ void Totals::start(const SweepTables& tables, int signal, double corner_pressure
                                  work.pulls[0].w,
                                  work.pulls[1].u,
                                  work.pulls[1].w,
+                                 work.seepage.squares,
+                                 work.seepage.fourths,
                                  bends.of_velocity,
                                  bends.of_pressure,
                                  shear * shear * bends.of_pressure,
@@ -141,8 +144,7 @@ void Totals::start(const SweepTables& tables, int signal, double corner_pressure
                                  last.largest_divergence,
                                  last.largest_speed,
                                  last.largest_lag,
-                                 first.largest_squared_gradient,
-                                 work.seepage},
+                                 first.largest_squared_gradient},
                       &plane_values_[kJobValues * j]);
   });
   double* job = this->job();
@@ -201,7 +203,7 @@ void Totals::finish_measures(const SweepTables& tables) {
                share * job[kWorkOfWalls],
                {{{height * share * job[kPullX], height * share * job[kPullZ]},
                  {height * share * job[kUpperPullX], height * share * job[kUpperPullZ]}}},
-               job[kLargestSeepage]}};
+               {job[kSquaredSeepage], job[kFourthOfSeepage]}}};
   measures.kinetic_energy = measures.turbulent_energy;
   for (Index j = 0; j < grid.ny(); ++j) {
     const double u = means[kU][j] + flow_.frame_velocity;

@@ -177,6 +177,7 @@ void read_surface(const Section& section, Case& c) {
   const bool is_mapped = section.find("path") || (section.find("data") && !section.find("shape"));
   Relief relief = is_mapped ? read_map(section, c) : read_shape(section, c);
   relief.survey(c.grid);
+  relief.closes_dead_ends = relief.exists();
   c.own.edit<Relief>() = relief;
   if (relief.exists()) require_fit(section, c);
 }
@@ -192,6 +193,10 @@ KeyTable Surface::keys() {
       "surface.has_blocks", [](const Case& c) { return Json(relief_of(c).has_blocks); },
       [](Case& c, const Json& json) { json.get_to(c.own.edit<Relief>().has_blocks); },
       kVersionOfDeclaredInputs};
+  const Setting closed{
+      "surface.closes_dead_ends", [](const Case& c) { return Json(relief_of(c).closes_dead_ends); },
+      [](Case& c, const Json& json) { json.get_to(c.own.edit<Relief>().closes_dead_ends); },
+      kVersionOfDeclaredInputs};
   const auto later = [](const Entry& /*entry*/, Case& /*settings*/) {};
   return {.name = "surface",
           .rivals = {{"path", "shape"}},
@@ -203,7 +208,7 @@ KeyTable Surface::keys() {
                    {"taper", {}, later},
                    {"heights", {blocks}, later},
                    {"data", {}, later}},
-          .derived = {doubts_of_maps()},  // with those of [[forces]]
+          .derived = {closed, doubts_of_maps()},  // the doubts include those of [[forces]]
           .complete = read_surface};
 }
 

@@ -448,8 +448,9 @@ TEST(Ground, RandomRoughnessHasNoCliffAndStaysBilinear) {
     std::mt19937 random(seed);
     const CellMap map = map_of(
         12, 24, [&](double, double) { return 0.3 * std::generate_canonical<double, 32>(random); });
-    const Case settings = open_channel_over(map, "re_bulk = 200", "heights = 'smooth'");
+    Case settings = open_channel_over(map, "re_bulk = 200", "heights = 'smooth'");
     EXPECT_NO_THROW(require_no_idle_keys(settings));
+    settings.own.edit<Relief>().closes_dead_ends = false;
     const auto ground = ground_of(settings);
     for (Index j = 0; j < ground->planes; ++j)
       for (Index i = 0; i < 24; ++i) {

@@ -1,0 +1,47 @@
+# Dead ends in the ground, and the measure of the seepage
+
+## The problem
+
+A smooth hill took 28 times a flat wall's steps, and a sinusoid at Re_tau 550 took 26. The limit held the worst solid point to 0.7% of the friction velocity, and sat at its
+cap of 16. That point was always a v just under a slope. A maximum also tightens as the box grows.
+
+## What the limit protected
+
+My first plan was to change only the measure, since the leaking points are few and the mean drag hardly feels them. Twins showed that to be wrong. Each took the run's
+steps in four parts, with the limit off, on 32 x 32 x 16 or 32 cells, or for `rough` on the manual's minimal channel. Errors are in per cent, and the last two are parts of the peak rms.
+
+| Ground | Dead ends | dt | Worst v in the ground, % of u_tau | Drag | rms velocity | rms gradient near the ground |
+| --- | --- | --- | --- | --- | --- | --- |
+| A hill along x | Open | 0.0155 | 18 | +0.35 | 0.58 | 1.3 |
+| | Closed | 0.0183 | 2.3 | +0.09 | 0.09 | 0.13 |
+| Riblets | Open | 0.041 | 16 | +0.39 | 1.6 | 6.2 |
+| | Closed | 0.042 | 6.1 | +0.03 | 0.16 | 0.8 |
+| Bumps | Open | 0.0129 | 6.8 | +0.19 | 0.18 | 0.9 |
+| | Closed | 0.0224 | 2.7 | -0.04 | 0.14 | 0.4 |
+| `rough` | Open | 0.0011 | 4.7 | +0.05 | 0.21 | 0.58 |
+| | Closed | 0.0010 | 1.5 | 0.00 | 0.21 | 0.17 |
+
+In the troughs of `rough`, where the flow is slow, the open dead ends put a plane's own rms 3 to 6% out, and the closed ones 0.3%. So the limit did protect something, and it
+arises in the dead ends. A slope crosses several flat cells in y for one in x, which leaves cells with one open face. Only the pressure can stop the flow there. The projection
+takes the ground for fluid, and finds about (dy / dx)² of that pressure in a step.
+
+## The cure
+
+**That face is made solid,** and so on along any corridor. Continuity already gave it no flow, so the solution for a vanishing step is the same. Its fluid counts with the plane's open points,
+as that beside a block does, and `fluid/share` is unchanged. A stored job has no `closes_dead_ends`, and keeps its ground bit for bit, since [an upgrade once changed it](bugs/upgrade-changes-the-ground-under-a-saved-job.md).
+
+**The limit is on the root of mean(s⁴) / mean(s²),** by volume. A plain rms would let a thick floor hide a lone wall. This one is sqrt(3) times the rms of Gaussian noise in any box, and 0.7 of
+the worst point of the lone wall. 0.55% was enough for turbulence, but let 1.3% through that wall after a jump of the drive, where a test asks for 1%. So it is 0.4%.
+
+**The core crosses at most 0.4 of a cell.** The old limit had hidden this. On a grid at rest the stages damp the core's small eddies, while the dissipation against which that is set lies at the wall.
+`rough` had -2.1% in the core's gradients at 0.46 of a cell, and -0.9% at 0.34. A flat channel with `frame_velocity = 0` has -2.3% from the same cause, which is not changed here.
+
+## What lost
+
+| Option | Outcome |
+| --- | --- |
+| A tenth of the seepage of p itself | The worst point stays, since the seepage of p's change makes it. Bumps then need a shorter step |
+| Closing every cell that has a roof | The Stokes sinusoid's equivalent wall moves from 2.49 to 2.66, where 2.334 is right |
+| No limit, once the dead ends are closed | Riblets once grew to 22% in a few points, for a time unit, and a lone wall lets 2% through |
+| Long stages over ground | Not tried. Their guess takes the pressure to travel, and the ground's stands still |
+
