@@ -8,6 +8,6 @@ Over four such grounds, two of them riblets, a run took 6 to 9 times the steps o
 **Cause.** By reading, the [limit on seepage](ground-leaks-over-one-per-cent-at-a-lone-wall.md), which follows the worst point. `plan` allows one fixed share for it,
 which was fitted to two finer grids, and none over riblets.
 
-**Fix.** None was tried. The limit stays, since the ground leaks without it. The changelog has the cost.
+**Fix.** The [dead ends](../dead-ends.md) that set the step are closed, and the estimate [is fitted](../steps-in-wakes.md#the-estimate) to the grid and the friction.
 
-**Test.** `test_plan_foresees_the_step_over_a_hill_on_coarse_cells` is expected to fail.
+**Test.** `test_plan_foresees_the_step_over_a_hill_on_coarse_cells`.

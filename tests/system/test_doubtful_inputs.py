@@ -192,7 +192,6 @@ def test_a_hole_among_a_fields_own_cubes_is_refused(tmp_path, surface, end, name
     assert "its writer may have stopped early" in said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="plan does not estimate the seepage")
 def test_plan_foresees_the_step_over_a_hill_on_coarse_cells(tmp_path):
     final_field(tmp_path / "flow", walls=OPEN["walls"], flow={"re_bulk": 2800},
                 initial={"kind": "synthetic"},

@@ -1,0 +1,49 @@
+# The step among turbines and over canopies
+
+## The problem
+
+The manual's farm took 3.2 times the steps of its channel alone, and `canopy180` 2.6 times. The limit on the energy's error set all of them. `plan` gave the farm the empty channel's step,
+and the canopy that of a smooth wall with the whole friction.
+
+## What the limits protect
+
+Twins took each step in four parts, in mixed precision, from developed fields. Errors are in per cent, at the worst height, over the second half of 3 to 4 time units.
+
+| Flow | Limits | dt | Weights | Drive | Power | rms velocity | rms gradient |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Farm, whose channel has 0.080 | All | 0.027 | Plain | 0.01 | -0.01 | 0.12 | -0.23 |
+| | Not the energy's | 0.044 | Long | 0.05 | 0.01 | 0.22 | 0.45 |
+| | Nor the eddies' | 0.053 | Long | 0.08 | 0.02 | 0.34 | 0.67 |
+| Canopy, whose channel has 0.085 | All | 0.032 | Plain | 0.03 | | 0.27 | -0.85 |
+| | Not the energy's | 0.048 | Plain | 0.10 | | 0.73 | -2.6, in the core |
+| | | 0.050 | Long | 0.11 | | 0.74 | +1.9, at the wall |
+| | Nor the eddies' | 0.055 | Long | 0.14 | | 0.93 | +2.3 |
+
+- A step that the energy limited never took the long weights, which came in only past the limit on the shear. That alone cost 1.35 times.
+- The pressure's part of the estimate, which binds, was tuned on a dipole, where errors add up. In the farm it may be nine times its limit, and the true residual stays at 0.05%.
+- The velocity's part is real: the stages damp the core's small eddies. A mean over the box measures that fairly among turbines, which spread the dissipation. A canopy keeps it at the wall.
+- The limit on the eddies' turnover does not protect accuracy here, but [the tolerance between layouts](stable-step.md#layouts-in-float), which a canopy already comes nearest to.
+
+## The rule
+
+Where drags add over a quarter to a smooth wall's stress, the energy's limit brings in the long weights, as the walls' does. It is then passed by 30% over a canopy and by 100% among turbines, in full turbulence.
+The case decides which, since no measure that I found tells a dipole from turbulence, and rotating or transitional flows were not tried. A drag from a map counts as a canopy.
+
+I first gave canopies 100% too. That passed on `canopy180`, but a new, dense one had -3.9% in the core's gradients. At 35% it had -2.3%, in its top plane.
+
+| Flow | Steps over the channel's, before | After | Drive | Power | rms velocity | rms gradient | `plan`'s step over the run's |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The manual's farm | 3.2 | 1.84 | 0.05 | 0.01 | 0.22 | 0.45 | 1.11 |
+| Two discs at Re_tau 550 | | 1.25 | 0.06 | -0.06 | -0.38 | -2.0, in one twin | 1.0 |
+| Two yawed discs | | 1.8 | 0.04 | 0.07 | -0.10 | -0.36 | 0.9 |
+| `canopy180` | 2.6 | 2.0 | 0.08 | | 0.45 | 1.1 | 1.2 |
+| A thin canopy at Re_tau 550, which the walls' limit holds | | 2.7 | 0.00 | | 0.07 | -0.31 | 1.0 |
+
+So the aim of 1.5 is met only on the finer grid. The farm is held by the layouts' tolerance, and canopies by the gradients. Their eddies do turn 1.7 to 2 times as fast as the channel's.
+
+## The estimate
+
+In wakes, dt times the whole friction velocity over dx was 0.10 to 0.12 for three farms, and 0.11 to 0.17 for three canopies, so `plan` takes 0.11 and 0.13. A canopy shelters its wall, whose shear is then a smooth one's.
+From a Re_tau of 550 to 1000 the whole friction comes back in, which rests on one run.
+
+Over ground, neither a fixed number of viscous units (0.16 to 0.41 in six runs) nor a fixed part of dx / u_tau (0.009 to 0.03) fits, but their geometric mean does. It gave small riblets a third of their step, so those go by their height.
