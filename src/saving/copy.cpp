@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/json.hpp"
+#include "saving/coded_shard.hpp"
 
 namespace millrace::inline saving {
 namespace {
@@ -112,7 +113,9 @@ void validate(const ShardRecord& record) {
       fail("shard {} has an impossible box of \"{}\"", record.rank, piece.array);
     bytes += piece.bytes();
   }
-  if (bytes != record.bytes || bytes >= kLargestShard)
+  if (record.bytes > bytes || bytes >= kLargestShard ||
+      (storage::is_coded(record) &&
+       !storage::CodedLayout(record.pieces.kept()).allows(record.bytes)))
     fail("shard {} has {} bytes, but its arrays take {}", record.rank, record.bytes, bytes);
   validate(record.placement);
 }

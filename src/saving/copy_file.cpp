@@ -45,13 +45,7 @@ bool make_folder(const Path& path) {
 std::optional<File> reuse(const Path& folder, const Path& path, const Copy& copy) {
   std::optional<File> file(std::in_place, path, O_WRONLY);
   try {
-    const Index size = file->size();
-    if (size < copy.file_bytes())
-      take_room(folder, copy.file_bytes() - size, WriteClass::save, copy.name(),
-                [&](Index more) { return allocate(*file, size + more); });
-    else if (size > copy.file_bytes() && room_for_copies(folder) < size)
-      shrink_for_floor(folder, path, copy.file_bytes());
-    if (::ftruncate(file->descriptor(), copy.file_bytes()) != 0) file.reset();
+    resize_for_save(folder, *file, copy);
   } catch (const NoRoom&) {
     file.reset();
   }
@@ -144,6 +138,17 @@ bool can_write(const Path& folder, Index bytes, std::string_view name) {
   }
   remove_for_floor(folder, path);
   return succeeded;
+}
+
+void resize_for_save(const Path& folder, const File& file, const Copy& copy) {
+  const Index size = file.size();
+  if (size < copy.file_bytes())
+    take_room(folder, copy.file_bytes() - size, WriteClass::save, copy.name(),
+              [&](Index more) { return allocate(file, size + more); });
+  else if (size > copy.file_bytes() && room_for_copies(folder) < size)
+    shrink_for_floor(folder, file.path(), copy.file_bytes());
+  if (::ftruncate(file.descriptor(), copy.file_bytes()) != 0)
+    fail<NoRoom>("{} cannot be given its size: {}", copy.name(), std::strerror(errno));
 }
 
 File create_shard_file(const Path& folder, const Copy& copy, WriteClass purpose) {

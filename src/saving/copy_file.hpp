@@ -50,6 +50,9 @@ bool can_write(const Path& folder, Index bytes, std::string_view name = "trial")
 // Opens `unsynced_path`, likewise. It may hold the bytes of another copy.
 File create_shard_file(const Path& folder, const Copy& copy, WriteClass purpose);
 
+// Gives a file the size of the copy, or throws NoRoom.
+void resize_for_save(const Path& folder, const File& file, const Copy& copy);
+
 // Makes a spare that reads as zeros, unless that would fill the disk. Returns whether it did.
 bool create_spare(const Path& folder, Index bytes);
 // Brings these bytes of the spare into the cache. Returns false if it has been taken.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/json.hpp"
+#include "saving/coded_shard.hpp"
 
 namespace millrace::inline saving {
 
@@ -15,7 +16,7 @@ MILLRACE_JSON_ENUM(DatasetKind, {DatasetKind::save, "save"}, {DatasetKind::recor
 
 namespace {
 
-constexpr Index kNewestManifestFormat = 2;
+constexpr Index kNewestManifestFormat = 3;
 constexpr std::size_t kLongestJobId = 128;
 
 bool is_plain(const DatasetId& id) {
@@ -106,6 +107,7 @@ Manifest Manifest::part_for(const std::vector<Box>& cells, Range heights) const 
 }
 
 Index Manifest::format() const {
+  if (std::ranges::any_of(shards, storage::is_coded)) return 3;
   for (const ShardRecord& shard : shards)
     for (const Piece& piece : shard.pieces)
       if (piece.form != ArrayForm{}) return 2;

@@ -64,7 +64,7 @@ struct Placement {
   bool operator==(const Placement&) const = default;
 };
 
-// In its shard: the profile at the box's heights, if it has one, and then the box in (y, z, x)
+// In a plain shard: the profile at the box's heights, if it has one, and then the box in (y, z, x)
 // order.
 struct Piece {
   std::string array;
@@ -83,7 +83,7 @@ struct Piece {
   bool operator==(const Piece&) const = default;
 };
 
-// What a shard holds, and how to know it.
+// What a shard holds, and how to know it. See coded_shard.hpp for one that is coded.
 struct ShardRecord {
   Rank rank;
   InternedList<Piece> pieces;
@@ -111,7 +111,7 @@ struct Manifest {
 
   // With only the shards that are needed for those.
   Manifest part_for(const std::vector<Box>& cells, Range heights = {}) const;
-  // The oldest that can hold it: 1 has only whole doubles.
+  // The oldest that can hold it: 1 has only whole doubles, and 2 only plain shards.
   Index format() const;
 };
 

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/error.hpp"
+#include "saving/coded_shard.hpp"
 #include "saving/shard_fetcher.hpp"
 
 namespace millrace::inline saving {
@@ -11,89 +12,64 @@ namespace {
 
 using namespace storage;
 
-// Gathers the wanted bytes of one shard into batches of chunks, and copies them out.
-class Gather {
- public:
-  Gather(ShardFetcher& fetcher, const DatasetId& dataset, const ShardRecord& shard)
-      : fetcher_(fetcher), whole_(Copy::whole(dataset, shard)), placement_(shard.placement) {}
-
-  // Offsets in the shard must rise from call to call.
-  void add(Index offset, std::span<std::uint8_t> into) {
-    while (!into.empty()) {
-      const Index number = offset / kPayloadBytes;
-      const Index within = offset % kPayloadBytes;
-      if (numbers_.empty() || numbers_.back() != number) {
-        if (is_batch_full(number)) flush();
-        numbers_.push_back(number);
-      }
-      const Index count = std::min(std::ssize(into), kPayloadBytes - within);
-      moves_.push_back({(std::ssize(numbers_) - 1) * kChunkBytes + within, into.first(count)});
-      into = into.subspan(count);
-      offset += count;
-    }
-  }
-
-  void flush() {
-    const ByteView chunks = fetcher_.fetch(whole_, placement_, numbers_);
-    for (const Move& move : moves_) {
-      std::memcpy(move.to.data(), &chunks[move.from], move.to.size());
-      sum_ += word_sum(chunks.subspan(move.from, move.to.size()));
-    }
-    fetcher_.verify_fetched();
-    numbers_.clear();
-    moves_.clear();
-  }
-
-  WordSum sum() const { return sum_; }  // of all that it has copied out
-
- private:
-  struct Move {
-    Index from;  // in the batch
-    std::span<std::uint8_t> to;
+Gather gather_from(ShardFetcher& fetcher, const DatasetId& dataset, const ShardRecord& shard) {
+  const auto fetch = [&fetcher, &shard, whole = Copy::whole(dataset, shard)](
+                         std::span<const Index> numbers, const auto& use) {
+    use(fetcher.fetch(whole, shard.placement, numbers));
+    fetcher.verify_fetched();
   };
+  return {fetch, std::max<Index>(shard.placement.data_fragments, 1)};
+}
 
-  // A batch ends with a stripe, so that none is decoded twice.
-  bool is_batch_full(Index next) const {
-    const Index k = std::max<Index>(placement_.data_fragments, 1);
-    return std::ssize(numbers_) >= ShardFetcher::kBatchChunks && next / k != numbers_.back() / k;
-  }
-
-  ShardFetcher& fetcher_;
-  Copy whole_;
-  const Placement& placement_;
-  std::vector<Index> numbers_;
-  std::vector<Move> moves_;
-  WordSum sum_ = 0;
-};
-
-// The wanted part of one piece, which begins at byte `start` of its shard.
+// The wanted part of one piece, which begins at byte `start` of its shard if that is plain.
 struct PieceReader {
   // Each line's stored values go to the start of that line in `into`, however wide its cells are.
+  // Returns the sum of those and of the profile.
   template <class Real>
-  void read(const BasicView<Real>& into, std::span<double> profile) {
+  WordSum read(const BasicView<Real>& into, std::span<double> profile) {
     const Box& box = piece.box;
+    const bool has_code = is_coded(shard);
     if (piece.form.has_profile)
-      gather.add(start + (part.y.begin - box.y.begin) * Index{sizeof(double)},
+      gather.add((has_code ? CodedLayout(shard.pieces.kept()).profiles[number] : start) +
+                     (part.y.begin - box.y.begin) * Index{sizeof(double)},
                  writable_bytes_of(profile));
     else
       std::ranges::fill(profile, 0.0);
     const Index width = piece.form.value_bytes();
-    for (Index j = part.y.begin; j < part.y.end; ++j) {
-      for (Index k = part.z.begin; k < part.z.end; ++k) {
+    // Calls `fill` with each line of `cells`, and the place for its bytes.
+    const auto for_each_line = [&](const Box& cells, const auto& fill) {
+      const Index skipped = (cells.x.begin - part.x.begin) * width;
+      for (Index j = cells.y.begin; j < cells.y.end; ++j)
+        for (Index k = cells.z.begin; k < cells.z.end; ++k)
+          fill(j, k,
+               writable_bytes_of(std::span(&into(j, k, part.x.begin), part.x.size()))
+                   .subspan(skipped, cells.x.size() * width));
+    };
+    if (!has_code) {
+      for_each_line(part, [&](Index j, Index k, std::span<std::uint8_t> place) {
         const Index line = (j - box.y.begin) * box.z.size() + (k - box.z.begin);
         const Index cell = line * box.x.size() + (part.x.begin - box.x.begin);
-        gather.add(start + piece.profile_bytes() + cell * width,
-                   writable_bytes_of(std::span(&into(j, k, part.x.begin), part.x.size()))
-                       .first(part.x.size() * width));
-      }
+        gather.add(start + piece.profile_bytes() + cell * width, place);
+      });
+      return gather.flush();
     }
-    gather.flush();
+    WordSum sum = gather.flush();
+    const auto copy_out = [&](const auto& brick) {
+      const Box cells = brick.box.intersect(part);
+      for_each_line(cells, [&](Index j, Index k, std::span<std::uint8_t> place) {
+        const ByteView line = bytes_of(std::span(&brick(j, k, cells.x.begin), cells.x.size()));
+        std::memcpy(place.data(), line.data(), line.size());
+        sum += word_sum(line);
+      });
+    };
+    bricks.read(gather, shard, number, part,
+                [&](const AnyConstView& brick) { std::visit(copy_out, brick); });
+    return sum;
   }
 
   WordSum read_whole(const View& into) {
     std::vector<double> profile(piece.form.has_profile ? part.y.size() : 0);
-    read(into, profile);
-    WordSum sum = gather.sum();
+    WordSum sum = read(into, profile);
     if (piece.form == ArrayForm{}) return sum;
     std::vector<float> floats(piece.form.is_float ? part.x.size() : 0);
     for (Index j = part.y.begin; j < part.y.end; ++j) {
@@ -113,6 +89,9 @@ struct PieceReader {
   }
 
   Gather gather;
+  BrickReader& bricks;
+  const ShardRecord& shard;
+  Index number;  // of the piece
   Index start;
   const Piece& piece;
   Box part;
@@ -135,12 +114,14 @@ struct DatasetReader::State {
     Index cells = 0;
     for (const ShardRecord& shard : manifest.shards) {
       Index start = 0;
-      for (const Piece& piece : shard.pieces) {
+      for (Index number = 0; const Piece& piece : shard.pieces) {
         if (const Box part = piece.box.intersect(box); !part.empty() && piece.array == name) {
-          readers.push_back({{fetcher, manifest.id, shard}, start, piece, part});
+          readers.push_back({gather_from(fetcher, manifest.id, shard), bricks, shard, number, start,
+                             piece, part});
           cells += part.size();
         }
         start += piece.bytes();
+        ++number;
       }
     }
     // Where pieces overlap, each takes the place of what was there.
@@ -155,6 +136,7 @@ struct DatasetReader::State {
 
   Manifest manifest;
   ShardFetcher fetcher;
+  BrickReader bricks;
 };
 
 DatasetReader::DatasetReader(std::unique_ptr<State> state) : state_(std::move(state)) {
@@ -192,9 +174,16 @@ WordSum DatasetReader::read_split(std::string_view name, const AnyView& fluctuat
     const Range y = reader.part.y;
     const std::span own = profile.subspan(y.begin - box.y.begin, y.size());
     const WordSum replaced = word_sum(own);  // which an earlier piece may have given
-    std::visit([&](const auto& into) { reader.read(into, own); }, fluctuation);
-    return reader.gather.sum() - replaced;
+    return std::visit([&](const auto& into) { return reader.read(into, own); }, fluctuation) -
+           replaced;
   });
+}
+
+WordSum DatasetReader::read_stored(Index shard, Index offset, std::span<std::uint8_t> into) {
+  Gather gather =
+      gather_from(state_->fetcher, state_->manifest.id, state_->manifest.shards.at(shard));
+  gather.add(offset, into);
+  return gather.flush();
 }
 
 const std::vector<Damage>& DatasetReader::damage() const { return state_->fetcher.damage(); }

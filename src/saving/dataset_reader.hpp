@@ -33,10 +33,12 @@ class DatasetReader : public SummingSource {
                                                    TlsKey right);
   ~DatasetReader() override;
 
-  // Both throw Unreadable, and WrongBits.
+  // These throw Unreadable, and WrongBits.
   WordSum read_summed(std::string_view name, const View& into) override;
   WordSum read_split(std::string_view name, const AnyView& fluctuation,
                      std::span<double> profile) override;
+  // A run of the payload of the manifest's shard with that number, as it is stored.
+  WordSum read_stored(Index shard, Index offset, std::span<std::uint8_t> into);
 
   // What it has met so far.
   const std::vector<Damage>& damage() const;

@@ -19,9 +19,9 @@ struct OtherContents : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// For the solver process: copies `arrays` into a shard under the worker's storage `folder`,
-// without waiting for the disk. The record has no placement yet. If the shard's checksum is not the
-// one that is `expected`, it leaves no file, and throws OtherContents.
+// For the solver process: codes `arrays` into a shard under the worker's storage `folder`,
+// without waiting for the disk. The record has no placement yet. If the shard has the checksum that
+// is `expected` neither coded nor plain, it leaves no file, and throws OtherContents.
 ShardRecord write_shard(const Path& folder, const ShardId& id, std::span<const NamedArray> arrays,
                         std::optional<std::uint64_t> expected = {});
 

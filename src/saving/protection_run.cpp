@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "saving/coded_shard.hpp"
 #include "saving/copy_file.hpp"
 #include "saving/dataset_reader.hpp"
 #include "saving/fragment_maker.hpp"
@@ -141,6 +142,11 @@ class ProtectionRun {
       phases.end("checking its own copy");
     }
     CopyReader shard(is_new ? unsynced : final_path(home_.folder, whole_), whole_);
+    // Here rather than in the solver, whose job would wait for it.
+    if (!task_.source && is_coded(task_.record)) {
+      verify_code(shard, task_.record, [&] { move_on(); });
+      phases.end("decoding it");
+    }
     const double called_at = monotonic_seconds();
     offer();
     phases.end("calling holders");

@@ -7,6 +7,7 @@
 #include "base/bit_sum.hpp"
 #include "base/error.hpp"
 #include "base/wrong_bits.hpp"
+#include "saving/coded_shard.hpp"
 #include "saving/copy_file.hpp"
 #include "saving/keeper.hpp"
 #include "saving/shard_upload.hpp"
@@ -77,8 +78,7 @@ Payload payload_of(std::span<const NamedArray> arrays) {
     for (const NamedArray& array : arrays) {
       const Box& box = array.view.box();
       if (box.empty()) continue;
-      if (const double* profile = array.view.profile)
-        add(bytes_of(std::span(profile + box.y.begin, box.y.size())));
+      add(bytes_of(stored_profile(array.view)));
       std::visit(
           [&](const auto& view) {
             for (Index j = box.y.begin; j < box.y.end; ++j)
@@ -96,55 +96,120 @@ BitSum<float> sum_of_words(ByteView bytes) {
 }
 
 ShardRecord describe(Rank rank, std::span<const NamedArray> arrays) {
-  ShardRecord record{rank};
   std::vector<Piece> pieces;
-  for (const NamedArray& array : arrays)
-    record.bytes += pieces.emplace_back(Piece::of(array)).bytes();
-  record.pieces = pieces;
+  std::ranges::transform(arrays, std::back_inserter(pieces), Piece::of);
+  ShardRecord record{rank, pieces};
+  record.bytes = plain_bytes(record);
   validate(record);
   return record;
 }
 
+// A little more than turbulence takes.
+Index expected_coded_bytes(const ShardRecord& record) {
+  Index bytes = 0;
+  for (const Piece& piece : record.pieces) bytes += piece.bytes() * (piece.form.is_float ? 9 : 13);
+  return bytes / 16;
+}
+
+// A shard's file while it is written. Unless it is kept, it leaves nothing behind.
+class ShardFile {
+ public:
+  // With room for `first_bytes` of payload. Only a save's may need more.
+  ShardFile(const Path& folder, const ShardId& id, Index first_bytes, WriteClass purpose)
+      : folder_(folder), room_{id, first_bytes}, file_(create_shard_file(folder, room_, purpose)) {}
+  ShardFile(const ShardFile&) = delete;
+  ShardFile& operator=(const ShardFile&) = delete;
+  ~ShardFile() {
+    if (!is_kept_) ::unlink(file_.path().c_str());
+  }
+
+  // Gives `record` the size and checksum of the payload. False if that would be over `most_bytes`.
+  bool write(const Payload& payload, Index most_bytes, ShardRecord& record) {
+    // A bit that flips between its copy and its seal would be sealed as sound.
+    BitSum<float> copied = 0, sealed = 0;
+    Index bytes = 0;
+    const Payload summed = [&](const auto& add) {
+      payload([&](ByteView run) {
+        bytes += std::ssize(run);
+        if (bytes > most_bytes) return;
+        if (bytes > room_.shard_bytes) resize(std::min(bytes + most_bytes / kSteps, most_bytes));
+        copied += sum_of_words(run);
+        add(run);
+      });
+    };
+    record.checksum = pack({room_.shard, most_bytes}, summed, [&](Index first, ByteView chunks) {
+      for (Index n = 0; n < chunk_count(chunks); ++n)
+        sealed += sum_of_words(chunks_at(chunks, n).first(kPayloadBytes));
+      file_.write_at(kCopyHeaderBytes + first * kChunkBytes, chunks);
+    });
+    require_same_sum(sealed, copied, "a copy for a save");
+    if (bytes > most_bytes) return false;
+    record.bytes = bytes;
+    if (bytes != room_.shard_bytes) resize(bytes);
+    file_.write_at(0, copy_of(record).header());
+    return true;
+  }
+
+  void verify_code_of(const ShardRecord& record) const {
+    verify_code(CopyReader(file_.path(), copy_of(record)), record, [] {});
+  }
+
+  // Throws OtherContents unless it has the checksum that is `expected`.
+  ShardRecord keep(ShardRecord record, std::optional<std::uint64_t> expected) {
+    if (record.checksum != expected.value_or(record.checksum))
+      fail<OtherContents>("{} came out with other bits than it had", room_.shard.dataset.text());
+    is_kept_ = true;
+    if (room_.is_bulk())
+      spdlog::info("{}: the solver copied {} MB in {:.2f} s, as {} MB", room_.name(),
+                   plain_bytes(record) / 1'000'000, monotonic_seconds() - start_,
+                   record.bytes / 1'000'000);
+    return record;
+  }
+
+ private:
+  static constexpr Index kSteps = 16;  // in which it could grow from nothing
+
+  Copy copy_of(const ShardRecord& record) const { return Copy::whole(room_.shard.dataset, record); }
+
+  void resize(Index bytes) {
+    room_.shard_bytes = bytes;
+    resize_for_save(folder_, file_, room_);
+  }
+
+  const double start_ = monotonic_seconds();
+  const Path& folder_;
+  Copy room_;  // the largest that the file can hold
+  File file_;
+  bool is_kept_ = false;
+};
+
 }  // namespace
 
+// Records are joined by their plain sizes, and no shard takes less than a chunk.
 ShardRecord write_shard(const Path& folder, const ShardId& id, std::span<const NamedArray> arrays,
                         std::optional<std::uint64_t> expected) {
-  return write_shard(folder, id.dataset, describe(id.rank, arrays), payload_of(arrays), expected,
-                     WriteClass::save);
+  ShardRecord record = describe(id.rank, arrays);
+  const Index most_bytes = record.bytes;
+  const bool may_code = id.dataset.kind == DatasetKind::save && most_bytes > kPayloadBytes;
+  ShardFile file(folder, id, may_code ? expected_coded_bytes(record) : most_bytes,
+                 WriteClass::save);
+  if (may_code && file.write(coded_payload(arrays), most_bytes - 1, record)) {
+    if (record.checksum == expected.value_or(record.checksum)) return file.keep(record, expected);
+    // Unless this machine has coded it wrongly, it may be of a release that coded no shards.
+    file.verify_code_of(record);
+  }
+  file.write(payload_of(arrays), most_bytes, record);
+  return file.keep(record, expected);
 }
 
 ShardRecord write_shard(const Path& folder, const DatasetId& dataset, ShardRecord record,
                         const Payload& payload, std::optional<std::uint64_t> expected,
                         WriteClass purpose) {
-  const Copy copy = Copy::whole(dataset, record);
-  const double start = monotonic_seconds();
-  File file = create_shard_file(folder, copy, purpose);
-  try {
-    // A bit that flips between its copy and its seal would be sealed as sound.
-    BitSum<float> copied = 0, sealed = 0;
-    const Payload summed = [&](const auto& add) {
-      payload([&](ByteView bytes) {
-        copied += sum_of_words(bytes);
-        add(bytes);
-      });
-    };
-    record.checksum = pack(copy, summed, [&](Index first, ByteView chunks) {
-      for (Index n = 0; n < chunk_count(chunks); ++n)
-        sealed += sum_of_words(chunks_at(chunks, n).first(kPayloadBytes));
-      file.write_at(kCopyHeaderBytes + first * kChunkBytes, chunks);
-    });
-    require_same_sum(sealed, copied, "a copy for a save");
-    if (record.checksum != expected.value_or(record.checksum))
-      fail<OtherContents>("{} came out with other bits than it had", dataset.text());
-    file.write_at(0, Copy::whole(dataset, record).header());
-  } catch (...) {
-    ::unlink(file.path().c_str());
-    throw;
-  }
-  if (copy.is_bulk())
-    spdlog::info("{}: the solver copied {} MB in {:.2f} s", copy.name(), record.bytes / 1'000'000,
-                 monotonic_seconds() - start);
-  return record;
+  const Index bytes = record.bytes;
+  ShardFile file(folder, {dataset, record.rank}, bytes, purpose);
+  if (!file.write(payload, bytes, record) || record.bytes != bytes)
+    fail("shard {} of {} does not have {} bytes", record.rank, dataset.text(), bytes);
+  return file.keep(record, expected);
 }
 
 std::uint64_t shard_checksum(const ShardId& id, Index bytes, const Payload& payload) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <future>
 
+#include "kernels/coding/exact_coding.hpp"
+
 namespace millrace::inline solver {
 namespace {
 
@@ -34,12 +36,17 @@ WordSum BeginningReader::read_split(std::string_view name, const AnyView& fluctu
 
 WordSum BeginningReader::share(
     const Box& box, const std::function<WordSum(DatasetReader&, const Box& part)>& read) {
-  const Index parts = std::min({kReaders, box.size() / kLeastValuesEach, box.y.size()});
+  // No two read the same brick.
+  constexpr Index kPlanes = Bricks::kPlanes;
+  const Range layers{box.y.begin / kPlanes, ceil_div(box.y.end, kPlanes)};
+  const Index parts = std::min({kReaders, box.size() / kLeastValuesEach, layers.size()});
   if (parts < 2) return read(readers_.front(), box);
   std::vector<std::future<WordSum>> reads;
-  for (Index part = 0; part < parts; ++part)
+  for (Index part = 0; part < parts; ++part) {
+    const auto [first, end] = layers.part(part, parts);
     reads.push_back(std::async(std::launch::async, read, std::ref(readers_[part]),
-                               Box{box.y.part(part, parts), box.z, box.x}));
+                               box.intersect({{first * kPlanes, end * kPlanes}, box.z, box.x})));
+  }
   WordSum sum = 0;
   for (std::future<WordSum>& done : reads) sum += done.get();
   return sum;

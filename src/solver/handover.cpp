@@ -8,10 +8,9 @@
 namespace millrace::inline solver {
 namespace {
 
-// Parts stay in the cache between being copied and being sent, and enough are asked for at once to
-// keep each connection full.
-constexpr Index kPartValues = Index{1} << 17;
-constexpr Index kPartsAhead = 4;
+// Each part is a coded brick. Enough are asked for at once to keep each connection full.
+constexpr Index kValuesAhead = Index{1} << 20;
+constexpr Index kMostPartsAhead = 128;
 
 struct Request {
   Index piece = 0;
@@ -24,23 +23,18 @@ Message message_of(Mesh& mesh, ByteView bytes) {
   return message;
 }
 
-std::vector<Box> parts_of(const Box& box) {
-  std::vector<Box> parts;
-  if (box.empty()) return parts;
-  const Index count = std::min(ceil_div(box.size(), kPartValues), box.y.size());
-  for (Index part = 0; part < count; ++part)
-    parts.push_back({box.y.part(part, count), box.z, box.x});
-  return parts;
-}
-
 std::array<Expected, kLanes> streams_from(Rank peer, const HandoverTags& tags) {
   return {Expected{peer, tags[0]}, Expected{peer, tags[1]}};
 }
 
-Message part_of(Mesh& mesh, const SplitView& array, const Box& box) {
-  const bool is_float = array.form().is_float;
-  Message part = mesh.allocate(PackedParts::bytes(box, is_float));
-  copy_parts(array, {part.bytes().data(), box, is_float});
+// The profile at the brick's heights, or zeros, and then the brick's code.
+Message part_of(Mesh& mesh, BrickCoder& coder, const SplitView& array, const Box& brick) {
+  std::vector<double> profile;
+  for (Index j = brick.y.begin; j < brick.y.end; ++j) profile.push_back(array.profile_at(j));
+  const ByteView first = bytes_of(std::span(profile));
+  const ByteView code = bytes_of(coder.encode(array.fluctuation, brick));
+  Message part = mesh.allocate(std::ssize(first) + std::ssize(code));
+  std::ranges::copy(code, std::ranges::copy(first, part.bytes().begin()).out);
   return part;
 }
 
@@ -56,13 +50,14 @@ void hand_over(const HandoverNote& note, std::span<const NamedArray> arrays, Mes
   mesh.send(successor, tags[0], message_of(mesh, encode(Json{note, pieces})));
 
   const auto streams = streams_from(successor, tags);
+  BrickCoder coder;
   for (Request request;;) {
     const Tag tag = tags[mesh.wait_any(streams)];
     const Message asked = mesh.receive(successor, tag);
     if (asked.size() != sizeof request) fail("the successor's request is malformed");
     std::memcpy(&request, asked.bytes().data(), sizeof request);
     if (!Range{0, std::ssize(arrays)}.contains(request.piece)) fail("no such array is offered");
-    mesh.send(successor, tag, part_of(mesh, arrays[request.piece].view, request.box));
+    mesh.send(successor, tag, part_of(mesh, coder, arrays[request.piece].view, request.box));
   }
 }
 
@@ -101,25 +96,31 @@ void HandedState::fetch(std::string_view name, const Box& box, const Take& take)
 
 // A lane is asked for another part as each one arrives on it, so the quicker one carries more.
 void HandedState::fetch(Index piece, const Box& box, const Take& take) {
-  const std::vector<Box> parts = parts_of(box);
-  auto unasked = parts.begin();
+  const Bricks parts(box);
+  Index unasked = 0;
   std::array<std::queue<Box>, kLanes> awaited;
   const auto ask_on = [&](Index lane) {
-    if (unasked == parts.end()) return;
-    const Request request{piece, awaited[lane].emplace(*unasked++)};
+    if (unasked == parts.count()) return;
+    const Request request{piece, awaited[lane].emplace(parts[unasked++])};
     const auto& [from, tag] = streams_[lane];
     mesh_.send(from, tag, message_of(mesh_, bytes_of(std::span(&request, 1))));
   };
-  for (Index turn = 0; turn < kLanes * kPartsAhead; ++turn) ask_on(turn % kLanes);
+  const Index ahead = std::min(kValuesAhead / parts[0].size(), kMostPartsAhead);
+  for (Index turn = 0; turn < ahead; ++turn) ask_on(turn % kLanes);
 
   const ArrayForm form = pieces_[piece].form;
-  for (Index left = std::ssize(parts); left > 0; --left) {
+  for (Index left = parts.count(); left > 0; --left) {
     const Index lane = mesh_.wait_any(streams_);
     if (awaited[lane].empty()) fail("the rank that is taken over sent a part unasked");
     const Message part = mesh_.receive(streams_[lane].from, streams_[lane].tag);
     ask_on(lane);
-    const PackedParts packed(part.bytes().data(), awaited[lane].front(), form.is_float);
-    take(packed.view(form.has_profile));
+    const Box& brick = awaited[lane].front();
+    const ByteView code = part.bytes().subspan(brick.y.size() * sizeof(double));
+    const auto* const profile = reinterpret_cast<const double*>(part.bytes().data());
+    take({coder_.decode({reinterpret_cast<const BrickCoder::Word*>(code.data()),
+                         code.size() / sizeof(BrickCoder::Word)},
+                        brick, form.is_float),
+          form.has_profile ? profile - brick.y.begin : nullptr});
     awaited[lane].pop();
   }
 }

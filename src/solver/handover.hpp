@@ -7,6 +7,7 @@
 
 #include "cluster/protocol/attempt.hpp"
 #include "grid/split_array.hpp"
+#include "kernels/coding/exact_coding.hpp"
 #include "messages/mesh.hpp"
 
 namespace millrace::inline solver {
@@ -57,6 +58,7 @@ class HandedState final : public ArraySource {
   Mesh& mesh_;
   std::array<Expected, kLanes> streams_;
   std::vector<Piece> pieces_;
+  BrickCoder coder_;
 };
 
 // The state of a rank that stays. Restoring is a collective, so it takes part, but an array that is

@@ -12,7 +12,7 @@ from recipes import PARENT, SMALL_CASE, Recipe, pin
 
 # Its shards are over 8 MiB, so they are paced, and its field takes seconds to move.
 LARGE_CASE = SMALL_CASE | {
-    "grid": SMALL_CASE["grid"] | {"cells": [128, 64, 72]},
+    "grid": SMALL_CASE["grid"] | {"cells": [128, 64, 104]},
     "time": {"steps": 10},
     "checkpoint": {"every_steps": 6},
     "resources": {"workers": 2, "layout": [1, 2]},

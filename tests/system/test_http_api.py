@@ -142,6 +142,17 @@ def test_a_held_save_can_be_read_within_its_bounds(api):
     assert read([0, 25], [0, 16], [0, 16])[0] == read([-1, 2], [0, 1], [0, 1])[0] == 400
     assert read([0, 2**32], [0, 2**32], [0, 2**32])[0] == 413
 
+    def stored(shard, *run):
+        return api.post("/v1/datasets/read", {"dataset": save, "shard": shard, "bytes": run})
+
+    assert stored(0, 8, 20_000)[1] == stored(0, 0, 30_000)[1][8:20_000]
+    for wrong in (-1, 0, 4), (99, 0, 4), (0, -4, 4), (0, 4, 4), (0, 1, 4), (0, 0, 2**25):
+        assert stored(*wrong)[0] == 400
+    assert stored(0, 0, 2**40)[0] == 413
+    status, refusal = api.post("/v1/datasets/header",
+                               {"dataset": save, "direct": True, "split": True})
+    assert status == 409 and "0.6.0" in refusal["error"]
+
 
 def test_hundreds_of_long_polls_hold_up_nobody_and_all_end_with_the_job(cluster, api, case):
     job = cluster.submit(case(time={"steps": 10**8}))

@@ -8,7 +8,7 @@ import pytest
 from cluster import wait_until
 
 LARGE = {
-    "grid": {"size": [6.283, 2.0, 3.142], "cells": [128, 64, 64]},
+    "grid": {"size": [6.283, 2.0, 3.142], "cells": [128, 64, 104]},
     "time": {"steps": 10**8},
     "checkpoint": {"every_steps": 40},
     "resources": {"layout": [1, 2]},

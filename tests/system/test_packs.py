@@ -132,8 +132,8 @@ def test_a_job_that_has_not_begun_is_packed_with_its_start(old, new, case, tmp_p
 
 
 def test_a_shard_too_large_for_a_coordinator_goes_straight_to_its_worker(old, case, tmp_path):
-    job = old.submit(case(grid={"size": [6.0, 2.0, 3.0], "cells": [160, 96, 128]},
-                          time={"steps": 1}, initial={"kind": "laminar"}), "--workers", 1)
+    job = old.submit(case(grid={"size": [6.0, 2.0, 3.0], "cells": [192, 96, 160]},
+                          time={"steps": 1}, initial={"kind": "synthetic"}), "--workers", 1)
     assert old.wait_for(job)["last_save"]["bytes"] > 64 << 20
     old.command("pack", job, "--out", tmp_path / "pack")
     with relayed(old, tmp_path / "relay", lambda _, forward: forward()) as user:

@@ -13,7 +13,6 @@
 #include "files/export/resumable_file.hpp"
 #include "files/pending_file.hpp"
 #include "files/slabs.hpp"
-#include "grid/split_array.hpp"
 
 namespace millrace::inline client {
 namespace {
@@ -125,30 +124,19 @@ std::optional<PackIndex> pack_to_replace(const PackIndex& index, const Path& fol
   return std::nullopt;
 }
 
-// A run of one piece's cells, with their heights' part of its profile.
+// Some bytes of a shard's payload.
 struct Run {
-  Index dataset;
-  const Piece* piece;
-  Box box;
-  Index profile_offset;
-  Index offset;
+  PackedShard shard;
+  Range bytes;
 };
 
 std::vector<Run> runs_of(const PackIndex& index) {
+  constexpr Index kRunBytes = kPointsFromAMachine * sizeof(double) / kChunkBytes * kPayloadBytes;
   std::map<std::array<Index, 4>, Run> ordered;  // by dataset, group, turn and shard
-  for (const PackedShard& shard : index.shards()) {
-    Index turn = 0;
-    Index offset = shard.offset;
-    for (const Piece& piece : index.record_of(shard).pieces) {
-      const Index profile = std::exchange(offset, offset + piece.profile_bytes());
-      for (const Box& box : slabs_of(piece.box, kPointsFromAMachine)) {
-        ordered[{shard.dataset, shard.shard / kMachinesAtOnce, turn++, shard.shard}] = {
-            shard.dataset, &piece, box,
-            profile + (box.y.begin - piece.box.y.begin) * Index{sizeof(double)}, offset};
-        offset += box.size() * piece.form.value_bytes();
-      }
-    }
-  }
+  for (const PackedShard& shard : index.shards())
+    for (Index first = 0, end = index.record_of(shard).bytes; first < end; first += kRunBytes)
+      ordered[{shard.dataset, shard.shard / kMachinesAtOnce, first, shard.shard}] = {
+          shard, {first, std::min(first + kRunBytes, end)}};
   std::vector<Run> runs;
   runs.reserve(ordered.size());
   for (const auto& [place, run] : ordered) runs.push_back(run);
@@ -167,14 +155,11 @@ void fetch_data(HeldJob& job, const PackIndex& index, const Path& path, const Fo
   DatasetSequence datasets(job, std::move(ids));
   const std::vector<Run> runs = runs_of(index);
   file.fill(std::ssize(runs), kLanes, [&](Index number, File& partial) {
-    const Run& run = runs[number];
-    const auto& [name, box, form] = *run.piece;
-    thread_local Bytes values;
-    values.resize(PackedParts::bytes(run.box, form.is_float));
-    const PackedParts parts(values.data(), run.box, form.is_float);
-    datasets.open(run.dataset).arrays->read_split(name, parts.fluctuation, parts.profile);
-    if (form.has_profile) partial.write_at(run.profile_offset, bytes_of(parts.profile));
-    partial.write_at(run.offset, ByteView(values).subspan(parts.profile.size_bytes()));
+    const auto& [shard, bytes] = runs[number];
+    thread_local Bytes run;
+    run.resize(bytes.size());
+    datasets.open(shard.dataset).read_stored(shard.shard, bytes.begin, run);
+    partial.write_at(shard.offset + bytes.begin, run);
   });
   file.commit();
 }

@@ -26,7 +26,7 @@ constexpr double kFirstDetourSeconds = 2;
 constexpr double kNever = std::numeric_limits<double>::infinity();
 
 Json fetch_header(Transfer& transfer, const DatasetId& id) {
-  const Json wanted{{"dataset", id}, {"direct", true}, {"split", true}};
+  const Json wanted{{"dataset", id}, {"direct", true}, {"split", true}, {"coded", true}};
   Json header;
   transfer.persist([&](Client& client) {
     header = parse_cbor(bytes_of(client.send({"POST", "/v1/datasets/header", wanted.dump()})));
@@ -113,14 +113,14 @@ class Access {
 
   // Nothing if a coordinator must read it. That includes any new damage, since the leader takes no
   // client's word for that.
-  std::optional<WordSum> read(Index shard, std::string_view name, const Target& into) {
+  std::optional<WordSum> read(Index shard, const std::function<WordSum(DatasetReader&)>& use) {
     Slot& slot = slots_[shard];
     const std::lock_guard lock(slot.mutex);
     if (slot.has_failed) return std::nullopt;
     if (!slot.reader) open(shard);
     const std::size_t known_damage = slot.reader->damage().size();
     try {
-      const WordSum sum = into.read_from(*slot.reader, name);
+      const WordSum sum = use(*slot.reader);
       if (slot.reader->damage().size() == known_damage) return sum;
     } catch (const Unreadable&) {
       slot.has_failed = true;
@@ -184,6 +184,20 @@ class RemoteArrays : public SummingSource {
     return fill(name, {fluctuation, true, profile});
   }
 
+  // The shard's own checksum is the check of these.
+  void read_stored(Index shard, Index offset, std::span<std::uint8_t> into) {
+    const std::shared_ptr<Access> access = fresh_access();
+    const auto read = [&](DatasetReader& reader) { return reader.read_stored(0, offset, into); };
+    if (access->is_direct(*transfer_) && access->read(shard, read))
+      return transfer_->note_progress();
+    const Json wanted{
+        {"dataset", id_}, {"shard", shard}, {"bytes", Range{offset, offset + std::ssize(into)}}};
+    const std::string bytes = transfer_->carry({"POST", "/v1/datasets/read", wanted.dump()});
+    if (bytes.size() != into.size())
+      fail("the cluster sent {} bytes of a shard, and not {}", bytes.size(), into.size());
+    std::ranges::copy(bytes_of(bytes), into.begin());
+  }
+
  private:
   WordSum fill(std::string_view name, const Target& into) {
     const std::shared_ptr<Access> access = fresh_access();
@@ -199,7 +213,7 @@ class RemoteArrays : public SummingSource {
     std::atomic<WordSum> sum = 0;
     for (Index first = 0; first < count; first += kLinksAtOnce) {
       const auto some = std::span(parts).subspan(first, std::min(kLinksAtOnce, count - first));
-      if (some.size() > 1 && access->is_direct(*transfer_)) open_links(*access, some, name, into);
+      if (some.size() > 1 && access->is_direct(*transfer_)) open_links(*access, some);
       for_each_in_lanes(0, std::ssize(some), kLanesOfARead, [&](Index number) {
         sum += read_part(*access, some[number].shard, name, into.sub(some[number].box));
       });
@@ -210,21 +224,22 @@ class RemoteArrays : public SummingSource {
   }
 
   WordSum read_part(Access& access, Index shard, std::string_view name, const Target& into) {
-    const auto sum = access.is_direct(*transfer_) ? access.read(shard, name, into) : std::nullopt;
+    const auto read = [&](DatasetReader& reader) { return into.read_from(reader, name); };
+    const auto sum = access.is_direct(*transfer_) ? access.read(shard, read) : std::nullopt;
     return sum ? *sum : relay(name, into);
   }
 
-  // Each new link reads one cell, whose chunk its reader keeps. So many whole parts at once would
-  // overflow a slow link's queue, and some would then wait for seconds to be sent again.
-  void open_links(Access& access, std::span<const Access::Part> parts, std::string_view name,
-                  const Target& into) {
-    std::vector<Access::Part> cells;
-    const auto first_of = [](Range range) { return Range{range.begin, range.begin + 1}; };
-    for (const auto& [shard, box] : parts)
-      if (!access.is_open(shard))
-        cells.push_back({shard, {first_of(box.y), first_of(box.z), first_of(box.x)}});
-    for_each_in_lanes(0, std::ssize(cells), kLinksAtOnce, [&](Index number) {
-      read_part(access, cells[number].shard, name, into.sub(cells[number].box));
+  // Each new link reads a shard's first chunk, with profiles that its reader keeps. So many whole
+  // parts at once would overflow a slow link's queue, and some would then wait for seconds to be
+  // sent again.
+  static void open_links(Access& access, std::span<const Access::Part> parts) {
+    std::vector<Index> shards;
+    for (const Access::Part& part : parts)
+      if (!access.is_open(part.shard)) shards.push_back(part.shard);
+    for_each_in_lanes(0, std::ssize(shards), kLinksAtOnce, [&](Index number) {
+      std::array<std::uint8_t, sizeof(WordSum)> word;
+      access.read(shards[number],
+                  [&](DatasetReader& reader) { return reader.read_stored(0, 0, word); });
     });
   }
 
@@ -262,8 +277,9 @@ class RemoteArrays : public SummingSource {
 
 StoredDataset open_dataset(const std::shared_ptr<Transfer>& transfer, const DatasetId& id) {
   const Json header = fetch_header(*transfer, id);
-  return {header.get<DatasetHeader>(), std::make_shared<RemoteArrays>(transfer, id, header),
-          header.at("blocks").get<std::vector<Box>>(), kReaders};
+  const auto arrays = std::make_shared<RemoteArrays>(transfer, id, header);
+  return {header.get<DatasetHeader>(), arrays, header.at("blocks").get<std::vector<Box>>(),
+          kReaders, std::bind_front(&RemoteArrays::read_stored, arrays)};
 }
 
 Manifest manifest_of(Transfer& transfer, const DatasetId& id) {

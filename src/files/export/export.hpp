@@ -22,6 +22,8 @@ struct StoredDataset {
   std::shared_ptr<ArraySource> arrays;
   std::vector<Box> blocks;  // tile its fields, and each lies on one machine; may be unknown
   Index readers = 1;        // threads that may read `arrays` at once
+  // Of a cluster's dataset: reads a run of a shard's payload as it is stored.
+  std::function<void(Index shard, Index offset, std::span<std::uint8_t> into)> read_stored;
 };
 
 // Checksums of the places of each set of probes, in the order that numbers their files.

@@ -113,11 +113,10 @@ std::vector<Path> PackIndex::all_in(const Path& folder) {
 }
 
 std::string PackIndex::text() const {
-  // In format 2, arrays may be split into a profile and a fluctuation.
-  const bool is_split = std::ranges::any_of(
-      datasets, [](const PackedDataset& dataset) { return dataset.manifest.format() > 1; });
-  const std::string text =
-      fmt::format("{}{}\n{}", kOpening, is_split ? 2 : 1, text_of(encode(*this)));
+  Index format = 1;
+  for (const PackedDataset& dataset : datasets)
+    format = std::max(format, dataset.manifest.format());
+  const std::string text = fmt::format("{}{}\n{}", kOpening, format, text_of(encode(*this)));
   return text + sum_of(text);
 }
 
@@ -126,8 +125,8 @@ std::optional<PackIndex> PackIndex::parse(std::string_view whole, const std::str
   const std::string_view text = whole.substr(0, sum_at);
   if (!text.starts_with(kOpening) || !whole.ends_with(sum_of(text))) return std::nullopt;
   const std::string_view format = text.substr(0, text.find('\n')).substr(kOpening.size());
-  if (format != "1" && format != "2")
-    fail<BadInput>("{} has format {:.20}, and this millrace reads only up to 2: use a newer one",
+  if (format != "1" && format != "2" && format != "3")
+    fail<BadInput>("{} has format {:.20}, and this millrace reads only up to 3: use a newer one",
                    name, format);
   return decode<PackIndex>(bytes_of(text.substr(text.find('\n') + 1)));
 }

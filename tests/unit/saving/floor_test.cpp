@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <latch>
+#include <random>
 
 #include "saving/storage_cluster.hpp"
 #include "small_disk.hpp"
@@ -68,6 +69,17 @@ TEST_F(FloorOnASmallDisk, OtherProgramsCannotTakeTheRoomOfAnySave) {
     ASSERT_TRUE(
         eventually([&] { return bytes_set_aside(folder_) >= kFloorBytes - kRoomBesideAFile; }));
   }
+}
+
+TEST_F(FloorOnASmallDisk, AShardThatCodesWorseThanExpectedGrowsIntoIt) {
+  const Box box{{0, 40}, {0, 40}, {0, 40}};  // in floats, as much as kBlock
+  std::vector<float> noise(box.size());
+  std::ranges::generate(noise, [random = std::mt19937(1)]() mutable {
+    return std::bit_cast<float>(static_cast<std::uint32_t>(random()));
+  });
+  fill_the_disk();
+  const std::array arrays{NamedArray{"u", BasicView<float>::packed(noise.data(), box)}};
+  EXPECT_EQ(write_shard(folder_, {kSave, Rank(1)}, arrays).bytes, std::span(noise).size_bytes());
 }
 
 TEST_F(FloorOnASmallDisk, ItsRoomIsNeverFreeForAProgramThatKeepsTrying) {

@@ -42,7 +42,7 @@ TEST(Formats, AManifestSurvivesBothEncodingsAndANewerOneIsRefused) {
   Json json = Json::parse(Json(manifest).dump());
   EXPECT_EQ(json.get<Manifest>().header.scalars.at("simulation"), (Bytes{1, 2, 3}));
   EXPECT_EQ(json.get<Manifest>().shards, manifest.shards);
-  json["version"] = 3;
+  json["version"] = 4;
   EXPECT_THAT([&] { json.get<Manifest>(); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("upgrade millrace")));
 }

@@ -85,7 +85,7 @@ class SavingFuzzTargets {
   }
 
  private:
-  static constexpr Box kBox{{0, 3}, {0, 7}, {0, 100}};
+  static constexpr Box kBox{{0, 3}, {0, 14}, {0, 100}};
 
   TemporaryFolder folder_;
   Copy copy_;

@@ -16,6 +16,7 @@
 #include "saving/dataset_reader.hpp"
 #include "saving/keeper.hpp"
 #include "saving/placement.hpp"
+#include "saving/shard_upload.hpp"
 
 namespace millrace::inline saving::storage {
 
@@ -90,6 +91,22 @@ inline bool reads_known_parts(ArraySource& source, std::string_view array, const
 
 inline const std::map<std::string, ArrayForm> kArraysOfEachForm{
     {"u", {true, true}}, {"v", {true, false}}, {"w", {false, true}}, {"x", {false, false}}};
+
+// As releases up to 0.5.0 wrote every shard.
+inline ShardRecord write_plain_shard(const Path& folder, const ShardId& id,
+                                     std::span<const NamedArray> arrays) {
+  std::vector<Piece> pieces;
+  Bytes payload;
+  for (const NamedArray& array : arrays) {
+    const Piece& piece = pieces.emplace_back(Piece::of(array));
+    Bytes memory(PackedParts::bytes(piece.box, piece.form.is_float));
+    copy_parts(array.view, {memory.data(), piece.box, piece.form.is_float});
+    payload.insert(payload.end(), memory.end() - piece.bytes(), memory.end());
+  }
+  return write_shard(
+      folder, id.dataset, {id.rank, pieces, std::ssize(payload)},
+      [&](const auto& add) { add(payload); }, {}, WriteClass::save);
+}
 
 inline void flip_byte(const Path& path, Index offset) {
   File file(path, O_RDWR);
@@ -167,7 +184,7 @@ class StorageCluster {
     const NodeName owner = name(rank.value);
     const KnownArray u("u", box);
     const KnownArray v("v", box);
-    ShardRecord record = write_shard(folder(owner), {id, rank}, std::array{u.named(), v.named()});
+    ShardRecord record = write_arrays({id, rank}, std::array{u.named(), v.named()});
     record.placement = place_shards({&owner, 1}, nodes).front();
     return record;
   }
@@ -193,8 +210,7 @@ class StorageCluster {
       arrays.reserve(kArraysOfEachForm.size());
       for (const auto& [array, form] : kArraysOfEachForm)
         arrays.push_back({array, kept.emplace_back(known_parts(array, block, form)).view()});
-      ShardRecord& record =
-          manifest.shards.emplace_back(write_shard(folder(owner), {id, rank}, arrays));
+      ShardRecord& record = manifest.shards.emplace_back(write_arrays({id, rank}, arrays));
       record.placement = place_shards({&owner, 1}, nodes).front();
       if (const ProtectResult result = protect(id, record); !result.error.empty())
         throw std::runtime_error(result.error);
@@ -211,8 +227,14 @@ class StorageCluster {
   const ClusterKey key{"a key for tests"};
   std::vector<StorageNode> nodes;
   Directory directory;
+  bool codes_shards = false;  // otherwise a test can tell their sizes from their boxes
 
  private:
+  ShardRecord write_arrays(const ShardId& id, std::span<const NamedArray> arrays) const {
+    const Path own = folder(name(id.rank.value));
+    return codes_shards ? write_shard(own, id, arrays) : write_plain_shard(own, id, arrays);
+  }
+
   TemporaryFolder root_;
   std::map<NodeName, std::unique_ptr<Keeper>> keepers_;
 };

@@ -61,6 +61,55 @@ Manifest part_with(const Manifest& manifest, const std::string& array, const Box
   return part;
 }
 
+// What a request reads, and from which shards.
+struct Reading {
+  Manifest part;
+  Index bytes;
+  std::function<WordSum(DatasetReader&, std::span<std::uint8_t> into)> fill;
+};
+using ReadingPlan = std::function<Reading(const Manifest&)>;
+
+ReadingPlan plan_values(const Json& body) {
+  const std::string array = body.at("array");
+  const auto box = body.at("box").get<Box>();
+  if (Json(box) != body.at("box"))
+    throw HttpError(400, "each range of the box must be two whole numbers");
+  require_transferable(box);
+  return [&body, array, box](const Manifest& manifest) -> Reading {
+    Manifest part = part_with(manifest, array, box);
+    require_stored(part, array, box);
+    const std::optional<bool> is_float = wants_float_fluctuation(body, part, array);
+    return {std::move(part),
+            is_float ? PackedParts::bytes(box, *is_float) : box.size() * Index{sizeof(double)},
+            [array, box, is_float](DatasetReader& reader, std::span<std::uint8_t> into) {
+              if (!is_float)
+                return reader.read_summed(
+                    array, View::packed(reinterpret_cast<double*>(into.data()), box));
+              const PackedParts parts(into.data(), box, *is_float);
+              return reader.read_split(array, parts.fluctuation, parts.profile);
+            }};
+  };
+}
+
+ReadingPlan plan_stored(const Json& body) {
+  const Index shard = body.at("shard");
+  const auto bytes = body.at("bytes").get<Range>();
+  if (bytes.begin < 0 || bytes.empty() || (bytes.begin | bytes.end) % sizeof(WordSum) != 0)
+    fail<BadInput>("`bytes` needs 0 <= begin < end, both multiples of {}", sizeof(WordSum));
+  if (bytes.size() > kLargestTransfer)
+    throw HttpError(413, fmt::format("a read may take at most {} bytes", kLargestTransfer));
+  return [shard, bytes](const Manifest& manifest) -> Reading {
+    if (!Range{0, std::ssize(manifest.shards)}.contains(shard) ||
+        bytes.end > manifest.shards[shard].bytes)
+      fail<BadInput>("dataset {} has no shard {} with those bytes", manifest.id.text(), shard);
+    return {{manifest.id, {}, {manifest.shards[shard]}},
+            bytes.size(),
+            [bytes](DatasetReader& reader, std::span<std::uint8_t> into) {
+              return reader.read_stored(0, bytes.begin, into);
+            }};
+  };
+}
+
 // Returns the memory that its tree will take.
 Index require_modest_cbor(ByteView bytes, Index most = kLargestTree) {
   Index memory = 0;
@@ -174,6 +223,8 @@ HttpResponse show_header(const Call& call) {
   const DatasetAccess access = access_to(call, dataset_in(body));
   Json header = access.manifest->header;
   header["blocks"] = blocks_of(*access.manifest);
+  if (body.value("split", false) && !body.value("coded", false) && access.manifest->format() > 2)
+    throw Refused("the cluster codes its saves, and only millrace 0.6.0 or later reads those");
   // A client that knows nothing of split arrays reads them whole, through a coordinator.
   if (body.value("direct", false) &&
       (body.value("split", false) || access.manifest->format() == 1)) {
@@ -187,32 +238,20 @@ HttpResponse show_header(const Call& call) {
 
 HttpResponse read_box(const Call& call) {
   const Json body = json_body(call.request);
-  const std::string array = body.at("array");
-  const auto box = body.at("box").get<Box>();
-  if (Json(box) != body.at("box"))
-    throw HttpError(400, "each range of the box must be two whole numbers");
-  require_transferable(box);
+  const auto plan = body.contains("shard") ? plan_stored(body) : plan_values(body);
   // Before the addresses are taken, since a worker may call at any moment.
   const Directory unheard = call.leadership.view(std::mem_fn(&Leader::unheard));
   const DatasetAccess access = access_to(call, dataset_in(body));
-  Manifest part = part_with(*access.manifest, array, box);
-  require_stored(part, array, box);
-  const std::optional<bool> is_float = wants_float_fluctuation(body, part, array);
+  Reading reading = plan(*access.manifest);
 
-  DatasetReader reader(std::move(part), access.directory, call.key);
+  DatasetReader reader(std::move(reading.part), access.directory, call.key);
   const auto report_damage = [&] {
     if (!reader.damage().empty()) call.ask("damage", "", {{"damage", reader.damage()}});
   };
-  std::string values(
-      is_float ? PackedParts::bytes(box, *is_float) : box.size() * Index{sizeof(double)}, '\0');
+  std::string values(reading.bytes, '\0');
   WordSum sum = 0;
   try {
-    if (is_float) {
-      const PackedParts parts(values.data(), box, *is_float);
-      sum = reader.read_split(array, parts.fluctuation, parts.profile);
-    } else {
-      sum = reader.read_summed(array, View::packed(reinterpret_cast<double*>(values.data()), box));
-    }
+    sum = reading.fill(reader, writable_bytes_of(std::span(values)));
   } catch (const Unreadable& error) {
     report_damage();
     // A worker that has yet to call this leader may have another address than the stored one.
@@ -229,7 +268,7 @@ HttpResponse read_box(const Call& call) {
     }));
   }
   report_damage();
-  require_as_read(word_sum(bytes_of(values)), sum, array);
+  require_as_read(word_sum(bytes_of(values)), sum, body.value("array", "a shard"));
   if (body.value("summed", false)) values += text_of(bytes_of(std::span(&sum, 1)));
   return {200, std::move(values), kBinaryType};
 }
