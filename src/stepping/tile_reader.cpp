@@ -89,7 +89,6 @@ void TileReader<Real>::guess(Index j) {
     guesses[stage] = sheets_.tables.plan.stages[stage].pressure;
     to[stage] = sheets_.guesses[stage].take(j);
   }
-  guesses[0] = {1, guesses[0].older / guesses[0].newer};  // the stage's gradient has the rest
   guess_pressures<Real>(sheets_.pressures(j), std::span(guesses).first(sheets_.stages()),
                         sheets_.tables.curvature_weights(j), to.data(), rows_of_pressure_,
                         sheets_.ledger);

@@ -91,11 +91,13 @@ void TileSheets<Real>::begin_strip() {
   for (int n = first_level(); n <= stages(); ++n)
     for (Carried<Real>& own : carried)
       own.level(n).begin({course.planes_and_ghosts(n), course.patch(n), retired_of(n), is_last});
-  for (int stage = 0; stage < stages(); ++stage)
-    guesses[stage].begin({course.planes_of_pressure(1),
-                          course.patch_of_pressure(1),
-                          {course.planes(stage + 1), course.all_rows(stage + 1)},
-                          is_last});
+  for (int stage = 0; stage < stages(); ++stage) {
+    Box retired{course.planes(stage + 1), course.all_rows(stage + 1)};
+    if (tables.plan.stages[stage].relaxes())
+      retired = {course.planes_of_pressure(stage + 1), {retired.z.begin - 1, retired.z.end}};
+    guesses[stage].begin(
+        {course.planes_of_pressure(1), course.patch_of_pressure(1), retired, is_last});
+  }
 }
 
 template <class Real>

@@ -26,6 +26,8 @@ void TileStage<Real>::begin_strip() {
   planes_ = sheets_.course.planes(number_ + 1);
   patch_ = sheets_.course.patch(number_ + 1);
   own_ = sheets_.course.own(number_ + 1);
+  behind_ = sheets_.course.patch_of_pressure(number_ + 1);
+  behind_.rows.end = std::min(behind_.rows.end, sheets_.course.all_rows(number_ + 1).begin);
   system_begin_ = planes_.begin;
   was_fast_ = false;
   for (ByRow<RowFlags>& face : fast_) face.fill(patch_.rows, 0);
@@ -35,10 +37,6 @@ void TileStage<Real>::begin_strip() {
 template <class Real>
 Range TileStage<Real>::advance(Index j) {
   const SweepTables& tables = sheets_.tables;
-  if (weights().task.relaxes()) {
-    if (j == planes_.begin && j > 0) relax(j - 1);
-    relax(j);
-  }
   advance_velocity(j);
   for (Carried<Real>& scalar : sheets_.scalars()) advance_scalar(scalar, j);
   if (tables.equations.has_forces && !tables.forces[number_][j].empty()) add_terms(j);
@@ -70,15 +68,28 @@ void TileStage<Real>::finish(Range system, Index j) {
     if (wall.inside == j) fill_ghosts(wall, false);
 }
 
-// Adds -relaxation / dt times the divergence, over the Laplacian's diagonal, to a stage's pressure.
+// A stage relaxes its pressure by -relaxation / dt times the divergence, over the Laplacian's
+// diagonal.
 template <class Real>
-void TileStage<Real>::relax(Index j) {
+double TileStage<Real>::relaxation(Index j) const {
   const SweepTables& tables = sheets_.tables;
   const StageTask& task = weights().task;
-  add_divergence(sheets_.guesses[number_][j],
-                 -tables.relaxation[j] * task.stage.relaxation / task.dt,
-                 sheets_.velocity().level(number_).around(j), tables.spacings[j],
-                 sheets_.course.patch_of_pressure(number_ + 1), sheets_.ledger);
+  if (!task.relaxes()) return 0;
+  return -tables.relaxation[j] * task.stage.relaxation * tables.spacings[j].per_dx / task.dt;
+}
+
+// Of the pressure below the first plane, and behind the first row.
+template <class Real>
+void TileStage<Real>::relax_edges(Index j) {
+  const auto relax = [&](Index plane, Patch patch) {
+    if (patch.rows.empty()) return;
+    relax_pressure<Real>({.now = sheets_.velocity().level(number_).around(plane),
+                          .pressure = {.here = sheets_.guesses[number_][plane]},
+                          .relaxation = relaxation(plane)},
+                         weights().momentum[plane], patch, sheets_.ledger);
+  };
+  if (j == planes_.begin && j > 0) relax(j - 1, sheets_.course.patch_of_pressure(number_ + 1));
+  relax(j, behind_);
 }
 
 template <class Real>
@@ -86,15 +97,14 @@ void TileStage<Real>::advance_velocity(Index j) {
   SweepTables& tables = sheets_.tables;
   Carried<Real>& velocity = sheets_.velocity();
   const SheetQueue<Real>& guesses = sheets_.guesses[number_];
+  if (weights().task.relaxes()) relax_edges(j);
   const MomentumSheets<Real> sheets{velocity.level(number_).around(j),
                                     older_in(velocity, number_, j),
                                     {guesses[std::max<Index>(j - 1, 0)], guesses[j]},
                                     velocity.level(number_ + 1).take(j),
-                                    number_ + 1 == kMostStages};
-  MomentumWeights own = weights().momentum[j];
-  for (double& gradient : own.gradient)
-    gradient *= number_ == 0 ? weights().task.pressure.newer : 1;
-  advance_momentum(sheets, own, patch_, sheets_.ledger, sheets_.fetcher);
+                                    number_ + 1 == kMostStages,
+                                    relaxation(j)};
+  advance_momentum(sheets, weights().momentum[j], patch_, sheets_.ledger, sheets_.fetcher);
   if (weights().task.drifts() && sheets_.course.part().planes.contains(j))
     sum_drift(sheets.now, tables.means[number_].at(j), tables.spacings[j], own_,
               tables.drift.of(sheets_.tile, j));

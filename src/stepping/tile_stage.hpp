@@ -24,7 +24,8 @@ class TileStage {
  private:
   const StageWeights& weights() const { return sheets_.tables.weights[number_]; }
 
-  void relax(Index j);
+  double relaxation(Index j) const;
+  void relax_edges(Index j);
   void advance_velocity(Index j);
   void advance_scalar(Carried<Real>& scalar, Index j);
   void add_terms(Index j);
@@ -44,6 +45,7 @@ class TileStage {
   // Of this strip.
   Range planes_;
   Patch patch_, own_;
+  Patch behind_;                         // the row behind the first, if this strip has that
   Index system_begin_ = 0;               // the lowest plane that is not final
   bool is_implicit_ = false;             // whether the last plane was eliminated
   bool was_fast_ = false;                // the face below the next plane

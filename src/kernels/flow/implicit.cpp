@@ -228,8 +228,9 @@ namespace millrace::inline kernels {
 template <class Real>
 void eliminate(BandRow& row, double back_below) {
   const auto lower = static_cast<Real>(row.lower), upper = static_cast<Real>(row.upper);
-  const Real pivot = 1 / std::fma(-lower, static_cast<Real>(back_below),
-                                  static_cast<Real>(row.own) + (lower + upper));
+  const Real diagonal = static_cast<Real>(row.own) + (lower + upper);
+  const Real pivot =
+      1 / (lower != 0 ? std::fma(-lower, static_cast<Real>(back_below), diagonal) : diagonal);
   row.pivot = pivot;
   row.back = pivot * upper;
 }

@@ -8,13 +8,14 @@
 
 #include <hwy/highway.h>
 
-#include <numeric>
-
 #include "base/bit_sum-inl.hpp"
 #include "base/dispatch.hpp"
 #include "grid/shift.hpp"
 #include "kernels/flow/sheet.hpp"
 #include "kernels/fused-inl.hpp"
+
+// For the body of a loop that is a lambda. HWY_FLATTEN misses some.
+#define MILLRACE_INLINED HWY_ATTR __attribute__((always_inline))
 
 HWY_BEFORE_NAMESPACE();
 namespace millrace::inline kernels::HWY_NAMESPACE::flow {
@@ -69,6 +70,44 @@ HWY_INLINE Vector<Real> load_shifted(const Real* aligned, int by) {
   return load(aligned + by);
 }
 
+// The last lane of `before`, and then all but the last of `value`.
+template <class Real>
+HWY_INLINE Vector<Real> moved_ahead(Vector<Real> before, [[maybe_unused]] Vector<Real> value) {
+#if HWY_TARGET == HWY_SCALAR
+  return before;
+#elif HWY_TARGET == HWY_AVX3
+  const hn::Full512<std::uint32_t> words;
+  return hn::BitCast(LanesOf<Real>(), hn::Vec512<std::uint32_t>{_mm512_alignr_epi32(
+                                          hn::BitCast(words, value).raw,
+                                          hn::BitCast(words, before).raw, 16 - sizeof(Real) / 4)});
+#else
+  if constexpr (sizeof(value) > 16) before = hn::ConcatLowerUpper(LanesOf<Real>(), value, before);
+  return hn::CombineShiftRightBytes<16 - sizeof(Real)>(LanesOf<Real>(), value, before);
+#endif
+}
+
+// With sixteen registers, a long loop is fast only in the order in which it is written. GCC would
+// put off each sum until its end, and load a vector again for each use. These hide a value's origin
+// from it, so that it is in a register here and now.
+template <class V>
+HWY_INLINE V held(V value) {
+#if HWY_ARCH_X86_64 && (HWY_TARGET == HWY_AVX2 || HWY_TARGET == HWY_AVX3) && !HWY_COMPILER_CLANG
+  asm volatile("" : "+v"(value.raw));
+#endif
+  return value;
+}
+template <class T>
+HWY_INLINE T held_scalar(T value) {
+  asm("" : "+r"(value));
+  return value;
+}
+
+// With few registers, a loop's weights are better read from memory than its values spilt to it.
+template <class Real, class Weights>
+HWY_INLINE void keep_in_memory(const Weights& weights) {
+  if constexpr (kLanes<Real> < kVectorValues<Real>) asm volatile("" : : "r"(&weights) : "memory");
+}
+
 // What is left of `value` after clamping it to +-limit.
 template <class V>
 HWY_INLINE V beyond(V value, V limit) {
@@ -92,20 +131,21 @@ HWY_INLINE double sum_by_halves(V value) {
 }
 
 // A sum along a line with the same bits at every width: each cell goes to the partial sum of its
-// lane in the widest vector.
+// lane in 32 bytes. So with AVX2, which has few registers, a sum takes one.
 template <class Real>
 class LineSum {
  public:
   HWY_INLINE LineSum() {
-    for (Vector<Real>& part : parts_) part = hn::Zero(LanesOf<Real>());
+    for (Part& part : parts_) part = hn::Zero(Tag());
   }
 
-  // Call with consecutive vectors, from i = 0. Rotating the parts keeps them in registers.
+  // Call with consecutive vectors, from i = 0.
   HWY_INLINE void add(Vector<Real> value) {
-    const Vector<Real> sum = parts_[0] + value;
-#pragma GCC unroll 16
-    for (Index part = 1; part < kParts; ++part) parts_[part - 1] = parts_[part];
-    parts_[kParts - 1] = sum;
+    in_parts(value, value, [](Part a, Part, Part sum) HWY_ATTR { return sum + a; });
+  }
+  HWY_INLINE void add_product(Vector<Real> left, Vector<Real> right) {
+    in_parts(left, right,
+             [](Part a, Part b, Part sum) HWY_ATTR { return multiply_add(a, b, sum); });
   }
 
   // Adding by halves gives the same bits however far the parts have rotated.
@@ -113,24 +153,43 @@ class LineSum {
   // The lanes are added in double, whose rounding no longer hides that of their own sums.
   HWY_INLINE double fine_total() const {
     if constexpr (std::is_same_v<Real, double>) return total();
-    std::array<Real, kVectorValues<Real>> lanes;
+    std::array<Real, kWidth> lanes;
     for (Index part = 0; part < kParts; ++part)
-      hn::StoreU(parts_[part], LanesOf<Real>(), &lanes[part * kLanes<Real>]);
-    return std::accumulate(lanes.begin(), lanes.end(), 0.0);
+      hn::StoreU(parts_[part], Tag(), &lanes[part * kWidth / kParts]);
+    double sum = 0;
+#pragma GCC unroll 8
+    for (const Real lane : lanes) sum += lane;
+    return sum;
   }
 
  private:
-  static constexpr Index kParts = kVectorValues<Real> / kLanes<Real>;
+  static constexpr Index kWidth = kVectorValues<Real> / 2;
+  using Tag = hn::CappedTag<Real, kWidth>;
+  using Part = hn::Vec<Tag>;
+  static constexpr Index kParts = kWidth / hn::MaxLanes(Tag());
 
+  // Rotating the parts keeps them in registers.
+  template <class Add>
+  HWY_INLINE void in_parts(Vector<Real> a, Vector<Real> b, const Add& add_to) {
+    if constexpr (kLanes < Real >> kWidth) {
+      parts_[0] = add_to(UpperHalf(Tag(), a), UpperHalf(Tag(), b),
+                         add_to(LowerHalf(Tag(), a), LowerHalf(Tag(), b), parts_[0]));
+    } else {
+      const Part sum = add_to(a, b, parts_[0]);
+#pragma GCC unroll 8
+      for (Index part = 1; part < kParts; ++part) parts_[part - 1] = parts_[part];
+      parts_[kParts - 1] = sum;
+    }
+  }
   template <Index kStride>
-  HWY_INLINE Vector<Real> every(Index first) const {
+  HWY_INLINE Part every(Index first) const {
     if constexpr (kStride == kParts)
       return parts_[first];
     else
       return every<2 * kStride>(first) + every<2 * kStride>(first + kStride);
   }
 
-  Vector<Real> parts_[kParts];
+  Part parts_[kParts];
 };
 
 // Writes over values in main memory, and keeps count of how that changes the sum of their bits.

@@ -21,56 +21,67 @@ HWY_FLATTEN void measure_groups(const Stencil<Real>& velocity, const MeansAround
                                 const Spacing& spacing, bool on_lower_wall, Patch own,
                                 CellMeasures* groups) {
   const Spread<Real> all;
-  const Horizontal to_below = means.below - means.here;
-  const Horizontal to_above = means.above - means.here;
-  const double dy = 1 / spacing.per_dy;
-  const Triple<Real> per_length = per_cell_length<Real>(spacing);
-  // Every term is relative to the cell's height, by which the totals are multiplied.
-  const Vector<Real> v_height = all(spacing.per_dy / spacing.per_gap);
-  const Vector<Real> shear = all((on_lower_wall ? 0.5 : 1) * spacing.per_gap * spacing.per_dy);
-  const Vector<Real> per_dx2 = per_length[kU] * per_length[kU];
-  const Vector<Real> per_dy2 = per_length[kV] * per_length[kV];
-  const Vector<Real> per_dz2 = per_length[kW] * per_length[kW];
+  const double dy = 1 / spacing.per_dy, per_dx = spacing.per_dx;
+  const double v_height = spacing.per_dy / spacing.per_gap;
+  // Every term is in units of 1 / dx, and relative to the cell's height.
+  const double in_y = spacing.per_dy / per_dx, in_z = spacing.per_dz / per_dx;
+  const double shear = (on_lower_wall ? 0.5 : 1) * in_y * spacing.per_gap / per_dx;
+  const struct {
+    Vector<Real> in_y, in_z, of_z, of_v, shear, on_top;
+    Triple<Real> below, above;  // the means' rises
+  } w{all(in_y),
+      all(in_z),
+      all(in_z * in_z),
+      all(v_height),
+      all(shear),
+      all(in_y * in_y / 2),
+      {all(means.here.u - means.below.u), all(0), all(means.here.w - means.below.w)},
+      {all(means.here.u - means.above.u), all(0), all(means.here.w - means.above.w)}};
   const Stencil<Real> planes = velocity;
 
   for_each_group(own, [&](Range rows, Index group) HWY_ATTR {
     LineSum<Real> departure;
-    LineSum<Real> squared_departure;
+    LineSum<Real> squared_u_and_w;
     LineSum<Real> squared_gradient;
     LineSum<Real> squared_v;
     Vector<Real> divergence = all(0);
     Vector<Real> steepest = all(0);
-    for (Index k = rows.begin; k < rows.end; ++k) {
-      const RowPlaces row = own.around(k);
-      along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
-        const OwnCells<Real> cells{planes, row, i};
-        const auto change = [&](int c, Shift to) HWY_ATTR { return cells.at(c, to) - cells.at(c); };
-        const auto with_v = [&](Vector<Real> sum, Vector<Real> v)
-                                HWY_ATTR { return multiply_add(v_height * v, v, sum); };
-        const auto of_u_and_w = [&](Shift to)
-                                    HWY_ATTR { return squares(change(kU, to), change(kW, to)); };
-        const auto sheared = [&](Shift to, Horizontal of_means) HWY_ATTR {
-          return squares(change(kU, to) + all(of_means.u), change(kW, to) + all(of_means.w));
-        };
-        departure.add(inside(cells.at(kU)));
-        squared_departure.add(inside(with_v(squares(cells.at(kU), cells.at(kW)), cells.at(kV))));
+    for (Index row = rows.begin; row < rows.end; ++row) {
+      along_own_cells(
+          planes, own, row, [&](const Cursor<Real>& cells, auto inside) MILLRACE_INLINED {
+            const Triple<Real> value{held(cells.at(kU)), held(cells.at(kV)), held(cells.at(kW))};
+            const auto fall = [&](int c, Shift to) HWY_ATTR { return value[c] - cells.at(c, to); };
+            const auto sheared = [&](Shift to, const Triple<Real>& of_means) HWY_ATTR {
+              return squares(fall(kU, to) + of_means[kU], fall(kW, to) + of_means[kW]);
+            };
+            departure.add(inside(value[kU]));
+            squared_u_and_w.add(inside(squares(value[kU], value[kW])));
+            squared_v.add_product(inside(value[kV]), inside(value[kV]));
 
-        const Vector<Real> dv = cells.across(kV);
-        Vector<Real> sum = per_dx2 * with_v(of_u_and_w(along(kU)), change(kV, along(kU)));
-        sum = multiply_add(per_dy2 * dv, dv, sum);
-        sum = multiply_add(shear, sheared(-along(kV), to_below), sum);
-        if constexpr (kOnUpperWall)
-          sum = multiply_add(all(0.5) * per_dy2, sheared(along(kV), to_above), sum);
-        sum = multiply_add(per_dz2, with_v(of_u_and_w(along(kW)), change(kV, along(kW))), sum);
-        squared_gradient.add(inside(sum));
-        steepest = hn::Max(steepest, inside(sum));
-        squared_v.add(inside(v_height * cells.at(kV) * cells.at(kV)));
-        divergence = hn::Max(divergence, inside(hn::Abs(cells.divergence(per_length))));
-      });
+            const Vector<Real> du = fall(kU, along(kU)), dw = fall(kW, along(kW));
+            const Vector<Real> dv = w.in_y * fall(kV, along(kV));
+            divergence =
+                held(hn::Max(divergence, inside(hn::Abs(multiply_add(w.in_z, dw, du + dv)))));
+            const auto with_v = [&](Vector<Real> sum, Shift to) HWY_ATTR {
+              return held(multiply_add(w.of_v * fall(kV, to), fall(kV, to), sum));
+            };
+            const Vector<Real> along_z = with_v(squares(dw, fall(kU, along(kW))), along(kW));
+            Vector<Real> sum = multiply_add(du, du, multiply_add(dv, dv, w.of_z * along_z));
+            sum = with_v(multiply_add(fall(kW, along(kU)), fall(kW, along(kU)), sum), along(kU));
+            sum = multiply_add(w.shear, sheared(-along(kV), w.below), sum);
+            if constexpr (kOnUpperWall)
+              sum = multiply_add(w.on_top, sheared(along(kV), w.above), sum);
+            squared_gradient.add(inside(sum));
+            steepest = hn::Max(steepest, inside(sum));
+          });
     }
-    groups[group] = {dy * departure.total(),        dy * squared_departure.fine_total(),
-                     dy * squared_gradient.total(), dy * squared_v.total(),
-                     largest_lane(divergence),      largest_lane(steepest)};
+    const double of_v = v_height * squared_v.fine_total();
+    groups[group] = {dy * departure.total(),
+                     dy * (squared_u_and_w.fine_total() + of_v),
+                     dy * per_dx * per_dx * squared_gradient.total(),
+                     dy * of_v,
+                     per_dx * largest_lane(divergence),
+                     per_dx * per_dx * largest_lane(steepest)};
   });
 }
 
@@ -99,7 +110,7 @@ HWY_FLATTEN void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean,
     LineSum<Real> of_pressure;
     for (Index k = rows.begin; k < rows.end; ++k) {
       const RowPlaces row = own.around(k);
-      along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
+      along_line<Real>(own.cells.size(), [&](Index i, auto inside) MILLRACE_INLINED {
         const auto change = [&](Shift shift) HWY_ATTR {
           return pressure_at(planes, 0, k, i, shift) - pressure_at(planes, 1, k, i, shift);
         };
@@ -121,21 +132,26 @@ template <class Real>
 HWY_FLATTEN void sum_drift(const Stencil<Real>& velocity, Horizontal mean, const Spacing& spacing,
                            Patch own, Horizontal* groups) {
   const Spread<Real> all;
-  const Triple<Real> per_length = per_cell_length<Real>(spacing, 0.5);
+  const Vector<Real> in_y = all(spacing.per_dy / spacing.per_dx);
+  const Vector<Real> in_z = all(spacing.per_dz / spacing.per_dx);
+  const Vector<Real> twice_u = all(2 * mean.u), twice_w = all(2 * mean.w);
   const Stencil<Real> planes = velocity;
   for_each_group(own, [&](Range rows, Index group) HWY_ATTR {
-    LineSum<Real> u;
-    LineSum<Real> w;
-    for (Index k = rows.begin; k < rows.end; ++k) {
-      const RowPlaces row = own.around(k);
-      along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
-        const OwnCells<Real> cells{planes, row, i};
-        const Vector<Real> half_divergence = cells.divergence(per_length);
-        u.add(inside(half_divergence * (cells.at(kU) + cells.ahead(kU) + all(2 * mean.u))));
-        w.add(inside(half_divergence * (cells.at(kW) + cells.ahead(kW) + all(2 * mean.w))));
-      });
+    LineSum<Real> of_u;
+    LineSum<Real> of_w;
+    for (Index row = rows.begin; row < rows.end; ++row) {
+      along_own_cells(
+          planes, own, row, [&](const Cursor<Real>& cells, auto inside) MILLRACE_INLINED {
+            const Vector<Real> u = held(cells.at(kU)), far_u = held(cells.at(kU, along(kU)));
+            const Vector<Real> w = held(cells.at(kW)), far_w = held(cells.at(kW, along(kW)));
+            const Vector<Real> dv = cells.at(kV, along(kV)) - cells.at(kV);
+            const Vector<Real> divergence =
+                inside(multiply_add(in_z, far_w - w, multiply_add(in_y, dv, far_u - u)));
+            of_u.add_product(divergence, inside(u + far_u + twice_u));
+            of_w.add_product(divergence, inside(w + far_w + twice_w));
+          });
     }
-    groups[group] = {u.total(), w.total()};
+    groups[group] = {spacing.per_dx / 2 * of_u.total(), spacing.per_dx / 2 * of_w.total()};
   });
 }
 

@@ -67,12 +67,19 @@ struct MomentumSheets {
   Stencil<Real> pressure;  // the stage's guess; `above` is not read
   Sheet<Real> next;
   bool is_third = false;  // of its sweep
+  double relaxation = 0;  // a second stage first adds this times div(now) dx to its pressure
 };
 
 // Reads `now` one cell each way, and on the edges between two of them. It retires the patch's rows
-// of the pressure and of `older`, and in a third stage those of `now`.
+// of the pressure and of `older`, and in a third stage those of `now`. The pressure below and
+// behind the patch must have been relaxed already.
 template <class Real>
 void advance_momentum(const MomentumSheets<Real>& sheets, const MomentumWeights& weights,
                       Patch patch, Ledger<Real>& ledger, Fetcher& fetcher);
+
+// Relaxes the pressure just as that does, where it is only read.
+template <class Real>
+void relax_pressure(const MomentumSheets<Real>& sheets, const MomentumWeights& weights, Patch patch,
+                    Ledger<Real>& ledger);
 
 }  // namespace millrace::inline kernels

@@ -107,7 +107,7 @@ HWY_FLATTEN void measure_bend(const BendSheets<Real>& given, const Spacing& spac
         const Vector<Real> in_x = per_length[kU] * (here - load(second + i - 1));
         const Vector<Real> in_z = per_length[kW] * (here - load(sheets.second + places.behind + i));
         sum.add(bend);
-        squares.add(bend * bend);
+        squares.add_product(bend, bend);
         squared_gradient.add(inside(multiply_add(in_x, in_x, in_z * in_z)));
       });
     }
@@ -129,14 +129,15 @@ HWY_FLATTEN BitSum<Real> deliver_scalar(Sheet<Real> scalar, Patch own, const Bas
       along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
         const Vector<Real> value = inside(load(from + i));
         sum.add(value);
-        squares.add(value * value);
+        squares.add_product(value, value);
         bits.add(value);
         hn::Stream(value, LanesOf<Real>(), line + i);
       });
-      writer.retire_row(from, 1, own);
+      writer.retire_margins(from, 1, own);
     }
     groups[group] = {sum.total(), squares.total()};
   });
+  ledger.enter(-bits.total());
   return bits.total();
 }
 

@@ -38,17 +38,24 @@ class Writer {
   }
   // For a value that has been read for the last time, or will be very soon.
   HWY_INLINE void retire(Vector<Real> value) {
-    growth_ = hn::Sub(growth_, hn::BitCast(Words(), value));
+    growth_ = held(hn::Sub(growth_, hn::BitCast(Words(), value)));
   }
-  HWY_INLINE void retire_row(const Real* line, int slots, const Patch& patch) {
-    for (Index i = -kMargin; i < patch.whole_row().end; i += kLanes<Real>) {
+  // The rest of a whole row, for a kernel that has read the tile's own cells.
+  HWY_INLINE void retire_margins(const Real* line, int slots, const Patch& own) {
+    const auto retire_cells = [&](Range cells) HWY_ATTR {
+      for (Index i = cells.begin; i < cells.end; i += kLanes<Real>) {
+        const auto inside = hn::FirstN(LanesOf<Real>(), cells.end - i);
 #pragma GCC unroll 3
-      for (int slot = 0; slot < slots; ++slot) retire(load(line + slot * kSlotValues<Real> + i));
-    }
+        for (int slot = 0; slot < slots; ++slot)
+          retire(hn::IfThenElseZero(inside, load(line + slot * kSlotValues<Real> + i)));
+      }
+    };
+    retire_cells({-kMargin, 0});
+    retire_cells({own.cells.end, own.whole_row().end});
   }
   // For one that is to wait.
   HWY_INLINE void keep(Vector<Real> value) {
-    growth_ = hn::Add(growth_, hn::BitCast(Words(), value));
+    growth_ = held(hn::Add(growth_, hn::BitCast(Words(), value)));
   }
   // Writes one that is used at once, and so has no check.
   static HWY_INLINE void lay(Vector<Real> value, const Real* at) {
@@ -89,6 +96,46 @@ struct Cells {
 template <class Real>
 using OwnCells = Cells<Real, false>;
 
+// The same for a long loop, which moves it along a row. GCC would spend a score of instructions on
+// the addresses of Cells. Here it keeps one pointer for each line that is read.
+template <class Real>
+class Cursor {
+ public:
+  HWY_INLINE Cursor(const Stencil<Real>& planes, RowPlaces row, Index i = -kMargin) {
+    const std::array sheets{planes.below, planes.here, planes.above};
+    const std::array places{row.behind, row.here, row.ahead};
+#pragma GCC unroll 9
+    for (int n = 0; n < 9; ++n)
+      lines_[n] =
+          reinterpret_cast<std::uintptr_t>(sheets[n / 3]) + (places[n % 3] + i) * sizeof(Real);
+  }
+
+  HWY_INLINE void move_on() {
+#pragma GCC unroll 9
+    for (std::uintptr_t& line : lines_) line = held_scalar(line + sizeof(Vector<Real>));
+  }
+  HWY_INLINE const Real* place(int slot, Shift shift = {}) const {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): a sheet that is not read may be null
+    return reinterpret_cast<const Real*>(lines_[3 * shift.y + shift.z + 4]) +
+           slot * kSlotValues<Real> + shift.x;
+  }
+  HWY_INLINE Vector<Real> at(int slot, Shift shift = {}) const { return load(place(slot, shift)); }
+
+ private:
+  std::uintptr_t lines_[9];
+};
+
+// Calls body(cursor, inside) for each vector of the tile's own cells in a row, as along_line does.
+template <class Real, class Body>
+HWY_INLINE void along_own_cells(const Stencil<Real>& planes, const Patch& own, Index row,
+                                const Body& body) {
+  Cursor<Real> cells(planes, own.around(row), 0);
+  along_line<Real>(own.cells.size(), [&](Index, auto inside) MILLRACE_INLINED {
+    body(cells, inside);
+    cells.move_on();
+  });
+}
+
 // Of p, or else of p_before. It cannot be shifted upwards.
 template <class Real>
 HWY_INLINE Vector<Real> pressure_at(const PressurePlanes<Real>& planes, int which, Index row,
@@ -118,8 +165,7 @@ template <class Real, class Body>
 HWY_INLINE void for_each_vector(Patch patch, const Body& body) {
   for (Index row = patch.rows.begin; row < patch.rows.end; ++row) {
     const RowPlaces places = patch.around(row);
-    along_row<Real>(
-        patch, [&](Index i) HWY_ATTR __attribute__((always_inline)) { body(row, places, i); });
+    along_row<Real>(patch, [&](Index i) MILLRACE_INLINED { body(row, places, i); });
   }
 }
 

@@ -125,19 +125,6 @@ HWY_FLATTEN void mirror_slot(Sheet<Real> to, double weight, Sheet<Real> from, Pa
 }
 
 template <class Real>
-HWY_FLATTEN void add_divergence(Sheet<Real> to, double scale, const Stencil<Real>& velocity,
-                                const Spacing& spacing, Patch patch, Ledger<Real>& ledger) {
-  const Triple<Real> per_length = per_cell_length<Real>(spacing, scale);
-  const Stencil<Real> planes = velocity;
-  Writer<Real> writer(ledger);
-  for_each_vector<Real>(patch, [&](Index, RowPlaces row, Index i) HWY_ATTR {
-    const Real* const at = to + row.here + i;
-    const Vector<Real> old = load(at);
-    writer.replace(old, old + Cells<Real>{planes, row, i}.divergence(per_length), at);
-  });
-}
-
-template <class Real>
 HWY_FLATTEN void add_divergence_to_w(Sheet<Real> to, double scale, const Stencil<Real>& velocity,
                                      const Spacing& spacing, Patch patch, Ledger<Real>& ledger) {
   const Triple<Real> per_length = per_cell_length<Real>(spacing, scale);
@@ -198,13 +185,6 @@ void mirror_slot(Sheet<Real> to, double weight, Sheet<Real> from, Patch patch,
   MILLRACE_CHOSEN(mirror_slot<Real>)(to, weight, from, patch, ledger);
 }
 MILLRACE_IN_BOTH_PRECISIONS(mirror_slot);
-
-template <class Real>
-void add_divergence(Sheet<Real> to, double scale, const Stencil<Real>& velocity,
-                    const Spacing& spacing, Patch patch, Ledger<Real>& ledger) {
-  MILLRACE_CHOSEN(add_divergence<Real>)(to, scale, velocity, spacing, patch, ledger);
-}
-MILLRACE_IN_BOTH_PRECISIONS(add_divergence);
 
 template <class Real>
 void add_divergence_to_w(Sheet<Real> to, double scale, const Stencil<Real>& velocity,

@@ -1,5 +1,5 @@
 // The plainer passes over sheets: filling them from main memory, summing their bits, the walls'
-// ghosts, the relaxation of the pressure, and a mean flow along z.
+// ghosts, and a mean flow along z.
 #pragma once
 
 #include "kernels/flow/momentum.hpp"
@@ -51,10 +51,6 @@ void clear_slot(Sheet<Real> to, Patch patch, Ledger<Real>& ledger);
 template <class Real>
 void mirror_slot(Sheet<Real> to, double weight, Sheet<Real> from, Patch patch,
                  Ledger<Real>& ledger);
-// to += scale div(velocity).
-template <class Real>
-void add_divergence(Sheet<Real> to, double scale, const Stencil<Real>& velocity,
-                    const Spacing& spacing, Patch patch, Ledger<Real>& ledger);
 // The w of `to` gains scale (div(velocity) on either side of its face).
 template <class Real>
 void add_divergence_to_w(Sheet<Real> to, double scale, const Stencil<Real>& velocity,

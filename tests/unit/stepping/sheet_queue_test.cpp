@@ -40,13 +40,12 @@ class WaitingSheets : public testing::Test {
     return ledger_.is_sound();
   }
 
-  // Changes slot 1 of plane j.
-  void relax(Index j) {
+  void change_w(Index j) {
     Spacing spacing;
     spacing.per_dy = 1;
-    const float before = cell(j, 1, 2, 3);
-    add_divergence(queue_[j] + kSlotValues<float>, 1, queue_.around(7), spacing, patch_, ledger_);
-    EXPECT_NE(cell(j, 1, 2, 3), before);
+    const float before = cell(j, kW, 2, 3);
+    add_divergence_to_w(queue_[j], 1, queue_.around(7), spacing, patch_, ledger_);
+    EXPECT_NE(cell(j, kW, 2, 3), before);
   }
 
   // All planes but the outer two, as one system of a band. `between` runs after its first half.
@@ -94,7 +93,7 @@ TEST_F(WaitingSheets, AFlipInTheLastCellOfAMarginIsFound) {
 }
 
 TEST_F(WaitingSheets, WritesAreNoFlips) {
-  relax(3);
+  change_w(3);
   ledger_.change(&cell(9, 0, 0, 0), {0, 4}, [](float* line) { line[2] = 5; });
   mirror_slot(queue_[8], -1, queue_[9], patch_, ledger_);
   solve();
@@ -102,8 +101,8 @@ TEST_F(WaitingSheets, WritesAreNoFlips) {
 }
 
 TEST_F(WaitingSheets, ALaterWriteDoesNotHideAFlip) {
-  const FlippedBit flipped(cell(3, 1, 2, 3));
-  relax(3);
+  const FlippedBit flipped(cell(3, kW, 2, 3));
+  change_w(3);
   EXPECT_FALSE(ends_sound());
 }
 
