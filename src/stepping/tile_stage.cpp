@@ -31,7 +31,7 @@ void TileStage<Real>::begin_strip() {
   system_begin_ = planes_.begin;
   was_fast_ = false;
   for (ByRow<RowFlags>& face : fast_) face.fill(patch_.rows, 0);
-  if (!patch_.rows.empty()) rooms_.fill({patch_.rows.begin - 1, patch_.rows.end}, RowRoom::unknown);
+  search_.begin_strip(patch_);
 }
 
 template <class Real>
@@ -165,7 +165,7 @@ bool TileStage<Real>::search(Index j, const RoomWeights& room) {
   }
   const Range rows =
       flag_fast_cells(sheets_.velocity().level(number_).around(j),
-                      weights().fastest_explicit_v[j + 1], room, patch_, rooms_, flags);
+                      weights().fastest_explicit_v[j + 1], room, patch_, search_, flags);
   return !rows.empty();
 }
 

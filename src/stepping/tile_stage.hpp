@@ -14,6 +14,7 @@ class TileStage {
  public:
   TileStage(TileSheets<Real>& sheets, int number);
 
+  void begin_part() { search_.begin_tile(sheets_.course.patch(number_ + 1)); }
   void begin_strip();
   // The explicit part in plane j, and the first half of its implicit solve. Returns the planes of
   // the system that it ends, which may be itself alone, or none if that goes on.
@@ -51,7 +52,7 @@ class TileStage {
   bool was_fast_ = false;                // the face below the next plane
   std::array<ByRow<RowFlags>, 3> fast_;  // of the last faces, by j modulo 3
   ByRow<RowFlags> excess_;
-  ByRow<RowRoom> rooms_;  // in the next plane
+  FaceSearch<Real> search_;
 };
 
 }  // namespace millrace::inline stepping

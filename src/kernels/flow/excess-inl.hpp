@@ -25,20 +25,8 @@ class ExcessTerms {
  public:
   static constexpr int kSlots = kScalar ? 1 : kComponents;
 
-  // What the slots of one vector share.
-  struct Around {
-    RowPlaces row;
-    Index i;
-    Vector<Real> room;
-    Triple<Real> rooms_behind;  // along each axis
-  };
-
   HWY_INLINE ExcessTerms(const Excess<Real>& excess, const ImplicitRows& rows)
-      : now_(excess.now),
-        older_(excess.older),
-        carrier_(kScalar ? excess.carrier : excess.now),
-        has_older_(older_.here != now_.here),
-        room_(excess.room) {
+      : now_(excess.now), older_(excess.older), carrier_(excess.carrier), room_(excess.room) {
 #pragma GCC unroll 3
     for (int c = 0; c < kSlots; ++c) {
       const ImplicitRow& row = rows[c];
@@ -49,56 +37,61 @@ class ExcessTerms {
     }
   }
 
-  HWY_INLINE Around around(RowPlaces row, Index i) const {
-    const Cells<Real> cells{carrier_, row, i};
-    return {row,
-            i,
-            room_(cells, {}),
-            {room_(cells, -along(kU)), room_(cells, -along(kV)), room_(cells, -along(kW))}};
-  }
-
-  HWY_INLINE void add(const Around& around, int slot, RowOfLines<Real>& row) const {
-    add_side<-1>(around, slot, below_[slot], row);
-    add_side<1>(around, slot, above_[slot], row);
+  // For each slot of one vector, calls body(slot, add), where add(RowOfLines&) adds the excess.
+  template <bool kHasOlder, class Body>
+  HWY_INLINE void for_each_slot(RowPlaces places, Index i, const Body& body) const {
+    const Cursor<Real> carrier(carrier_, places, i), scalar(now_, places, i),
+        older(older_, places, i);
+    const Around around{carrier, kScalar ? scalar : carrier, older, room_(carrier, {})};
+#pragma GCC unroll 3
+    for (int c = 0; c < kSlots; ++c) {
+      body(c, [&](RowOfLines<Real>& row) MILLRACE_INLINED {
+        // The room of the other cell that each side touches.
+        const Vector<Real> behind = room_(carrier, -along(kScalar ? kV : c));
+        const Vector<Real> above = kScalar   ? room_(carrier, along(kV))
+                                   : c == kV ? around.room
+                                             : behind;
+        add_side<-1, kHasOlder>(around, c, behind, below_[c], row);
+        add_side<1, kHasOlder>(around, c, above, above_[c], row);
+      });
+    }
   }
 
  private:
   static constexpr Spread<Real> all{};
 
+  // What the slots of one vector share.
+  struct Around {
+    const Cursor<Real>&carrier, &now, &older;
+    Vector<Real> room;
+  };
   struct Side {
     Vector<Real> limit, on_next, on_older, of_means;
   };
 
-  template <int kUp>
-  HWY_INLINE void add_side(const Around& around, int c, const Side& w,
-                           RowOfLines<Real>& row) const {
+  template <int kUp, bool kHasOlder>
+  static HWY_INLINE void add_side(const Around& around, int c, Vector<Real> other, const Side& w,
+                                  RowOfLines<Real>& row) {
     constexpr Shift kSide = kUp > 0 ? along(kV) : -along(kV);
     constexpr Shift kFace = kUp > 0 ? along(kV) : Shift{};
-    const Cells<Real> carrier{carrier_, around.row, around.i};
+    const Cursor<Real>& carrier = around.carrier;
     const Vector<Real> v =
         carrier.at(kV, kScalar ? kFace : kFace - along(c)) + carrier.at(kV, kFace);
-    const Vector<Real> other = kScalar              ? room_(carrier, kSide)
-                               : c == kV && kUp > 0 ? around.room
-                                                    : around.rooms_behind[c];
     const Vector<Real> excess =
-        beyond(v, w.limit * other + w.limit * (c == kV ? other : around.room));
-    const auto pair = [&](const Cells<Real>& cells) HWY_ATTR {
+        held(beyond(v, w.limit * other + w.limit * (c == kV ? other : around.room)));
+    const auto pair = [&](const Cursor<Real>& cells) HWY_ATTR {
       return kScalar ? cells.at(c, kSide) + cells.at(c) : cells.at(c, kSide) - cells.at(c);
     };
-    const Vector<Real> rise = pair({now_, around.row, around.i});
+    const Vector<Real> rise = pair(around.now);
     const Vector<Real> rest =
-        has_older_
-            ? multiply_add(w.on_older, pair({older_, around.row, around.i}) - rise, w.of_means)
-            : w.of_means;
+        kHasOlder ? multiply_add(w.on_older, pair(around.older) - rise, w.of_means) : w.of_means;
     if constexpr (kScalar) row.own = negated_multiply_add(w.on_next + w.on_next, excess, row.own);
     Vector<Real>& weight = kUp > 0 ? row.upper : row.lower;
-    weight = multiply_add(w.on_next, excess, weight);
-    row.r = multiply_add(excess, negated_multiply_add(w.on_next, rise, rest), row.r);
+    weight = held(multiply_add(w.on_next, excess, weight));
+    row.r = held(multiply_add(excess, negated_multiply_add(w.on_next, rise, rest), row.r));
   }
 
-  // Copies, which no store can change.
   const Stencil<Real> now_, older_, carrier_;
-  const bool has_older_;
   const Room<Real> room_;
   std::array<Side, kSlots> below_, above_;
 };

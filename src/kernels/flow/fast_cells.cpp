@@ -13,35 +13,41 @@ namespace millrace::inline kernels::HWY_NAMESPACE {
 
 using namespace flow;
 
-// Searches the upper faces of one plane, a row at a time.
+// Searches the upper faces of one plane, a row at a time. Most rows are ruled out by their fastest
+// v alone, and most others by their least room.
 template <class Real>
-class FaceSearch {
+class RowSearch {
  public:
-  HWY_INLINE FaceSearch(const Stencil<Real>& velocity, double limit, const RoomWeights& room,
-                        Patch patch)
+  HWY_INLINE RowSearch(const Stencil<Real>& velocity, double limit, const RoomWeights& room,
+                       Patch patch, const CellMask<Real>& cells)
       : planes_(velocity),
         patch_(patch),
+        cells_(cells.line()),
         room_(room),
         limit_(all(limit)),
         slow_(limit_ * all(room.least)) {}
 
-  // The chunks that have a fast face or follow one. `known` is as in flag_fast_cells.
-  HWY_INLINE RowFlags in_row(Index k, RowRoom& known) const {
+  // The chunks that have a fast face or follow one. `least_room` goes in for the plane `here`, and
+  // comes out for the one above.
+  HWY_INLINE RowFlags in_row(Index k, Real& least_room) const {
     const Real* const v = planes_.above + kV * kSlotValues<Real> + patch_.places[k];
-    RowRoom here = std::exchange(known, RowRoom::unknown);
+    Real here = std::exchange(least_room, FaceSearch<Real>::kUnknown);
     Vector<Real> fastest = all(0);
-    // A lane beside the cells may not be a number. Max then gives its second value.
-    along_row<Real>(patch_,
-                    [&](Index i) HWY_ATTR { fastest = hn::Max(hn::Abs(load(v + i)), fastest); });
+    along_row_unrolled<Real>(patch_,
+                             [&](Index i) HWY_ATTR { fastest = hn::Max(speed(v, i), fastest); });
     if (!any(fastest > slow_)) return 0;
     const RowPlaces row = patch_.around(k);
-    if (here == RowRoom::unknown) here = room_of_row(row, {});
-    known = room_of_row(row, along(kV));
-    if (here == RowRoom::full && known == RowRoom::full)
-      return any(fastest > limit_) ? faster(v, [&](Index) HWY_ATTR { return limit_; }) : 0;
-    return faster(v, [&](Index i) HWY_ATTR {
-      const Cells<Real> cells{planes_, row, i};
-      return limit_ * hn::Min(room_(cells, {}), room_(cells, along(kV)));
+    if (here < 0) here = room_of_row(row, {});
+    least_room = room_of_row(row, along(kV));
+    const Real room = std::min(here, least_room);
+    if (!any(fastest > limit_ * hn::Set(LanesOf<Real>(), room))) return 0;
+    if (room == 1) return faster(v, [&]() HWY_ATTR { return limit_; });
+    Cursor<Real> cells(planes_, row);
+    return faster(v, [&]() MILLRACE_INLINED {
+      const Vector<Real> least =
+          hn::Min(room_.unclamped(cells, {}), room_.unclamped(cells, along(kV)));
+      cells.move_on();
+      return limit_ * room_.clamped(least);
     });
   }
 
@@ -51,36 +57,42 @@ class FaceSearch {
   static HWY_INLINE bool any(hn::Mask<LanesOf<Real>> mask) {
     return !hn::AllFalse(LanesOf<Real>(), mask);
   }
+  HWY_INLINE Vector<Real> speed(const Real* v, Index i) const {
+    return hn::And(load(v + i), load(cells_ + i));
+  }
 
-  HWY_INLINE RowRoom room_of_row(RowPlaces row, Shift plane) const {
+  HWY_INLINE Real room_of_row(RowPlaces row, Shift plane) const {
     Vector<Real> least = all(1);
-    along_row<Real>(patch_, [&](Index i) HWY_ATTR {
-      least = hn::Min(room_.unclamped({planes_, row, i}, plane), least);
+    Cursor<Real> cells(planes_, row);
+    // A lane beside the cells may not be a number. Min then gives its second value.
+    along_row_unrolled<Real>(patch_, [&](Index) MILLRACE_INLINED {
+      least = hn::Min(room_.unclamped(cells, plane), least);
+      cells.skip();
     });
-    return any(least < all(1)) ? RowRoom::cramped : RowRoom::full;
+    return hn::GetLane(hn::MinOfLanes(LanesOf<Real>(), room_.clamped(least)));
   }
 
   // It has no branch on the values, which the processor could not foresee.
   template <class Limit>
-  HWY_INLINE RowFlags faster(const Real* v, const Limit& limit_at) const {
-    RowFlags chunks = 0;
-    Vector<Real> cell = hn::Iota(LanesOf<Real>(), 0) - all(kMargin);
-    along_row<Real>(patch_, [&](Index i) HWY_ATTR {
-      const auto inside =
-          hn::And(cell >= all(patch_.cells.begin - 1), cell < all(patch_.cells.end));
-      std::uint64_t lanes = 0;
-      hn::StoreMaskBits(LanesOf<Real>(), hn::And(inside, hn::Abs(load(v + i)) > limit_at(i)),
-                        reinterpret_cast<std::uint8_t*>(&lanes));
-      const auto place = static_cast<std::uint64_t>(i + kMargin);
-      const std::uint64_t feeds_next = lanes << place % kChunk<Real> >> (kChunk<Real> - 1);
-      chunks |= (static_cast<RowFlags>(lanes != 0) | feeds_next << 1) << place / kChunk<Real>;
-      cell += all(kLanes<Real>);
-    });
+  HWY_INLINE RowFlags faster(const Real* v, const Limit& next_limit) const {
+    RowFlags chunks = 0, flag = 1;
+    std::uint32_t lanes = 0;  // of a chunk, after the last of the one before
+    for (Index first = -kMargin; first < patch_.whole_row().end; first += kChunk<Real>, flag *= 2) {
+      lanes >>= kChunk<Real>;
+      for (Index lane = 0; lane < kChunk<Real>; lane += kLanes<Real>) {
+        std::uint64_t bits = 0;
+        hn::StoreMaskBits(LanesOf<Real>(), speed(v, first + lane) > next_limit(),
+                          reinterpret_cast<std::uint8_t*>(&bits));
+        lanes |= bits << (lane + 1);
+      }
+      chunks |= flag & -static_cast<RowFlags>(lanes != 0);
+    }
     return chunks;
   }
 
   const Stencil<Real> planes_;
   const Patch patch_;
+  const Real* const cells_;
   const Room<Real> room_;
   const Vector<Real> limit_;
   const Vector<Real> slow_;  // the limit of a cell with the least room
@@ -88,13 +100,13 @@ class FaceSearch {
 
 template <class Real>
 HWY_FLATTEN Range flag_fast_cells(const Stencil<Real>& velocity, double limit,
-                                  const RoomWeights& room, Patch patch, ByRow<RowRoom>& known,
+                                  const RoomWeights& room, Patch patch, FaceSearch<Real>& search,
                                   ByRow<RowFlags>& flags) {
-  const FaceSearch<Real> search(velocity, limit, room, patch);
+  const RowSearch<Real> rows(velocity, limit, room, patch, search.cells);
   Range flagged{patch.rows.end, patch.rows.begin};
   RowFlags behind = 0;
   for (Index row = patch.rows.begin - 1; row < patch.rows.end; ++row) {
-    const RowFlags own = search.in_row(row, known[row]);
+    const RowFlags own = rows.in_row(row, search.least_room[row]);
     flags[row] = own | std::exchange(behind, own);
     if (flags[row] != 0 && row >= patch.rows.begin)
       flagged = {std::min(flagged.begin, row), row + 1};
@@ -110,8 +122,8 @@ namespace millrace::inline kernels {
 
 template <class Real>
 Range flag_fast_cells(const Stencil<Real>& velocity, double limit, const RoomWeights& room,
-                      Patch patch, ByRow<RowRoom>& known, ByRow<RowFlags>& flags) {
-  return MILLRACE_CHOSEN(flag_fast_cells<Real>)(velocity, limit, room, patch, known, flags);
+                      Patch patch, FaceSearch<Real>& search, ByRow<RowFlags>& flags) {
+  return MILLRACE_CHOSEN(flag_fast_cells<Real>)(velocity, limit, room, patch, search, flags);
 }
 MILLRACE_IN_BOTH_PRECISIONS(flag_fast_cells);
 

@@ -1,19 +1,31 @@
 // Finds the cells whose v is too fast for an explicit step.
 #pragma once
 
+#include "kernels/flow/cell_mask.hpp"
 #include "kernels/flow/implicit.hpp"
 
 namespace millrace::inline kernels {
 
-// Whether some cell in a row may have a room under 1. Few have.
-enum class RowRoom : std::uint8_t { unknown, full, cramped };
+// What the search of one stage keeps from one plane to the next.
+template <class Real>
+struct FaceSearch {
+  static constexpr Real kUnknown = -1;
+
+  void begin_tile(Patch patch) {
+    cells.set({patch.cells.begin - 1, patch.cells.end}, patch.width, cells.kMagnitude);
+  }
+  void begin_strip(Patch patch) {
+    if (!patch.rows.empty()) least_room.fill({patch.rows.begin - 1, patch.rows.end}, kUnknown);
+  }
+
+  CellMask<Real> cells;
+  ByRow<Real> least_room;  // in the next plane; it only saves time
+};
 
 // Flags wherever an upper face of the patch, or one just behind it, has |v| above `limit` times the
 // room of either of its cells. Returns the rows from the first with a flag to the last.
-//
-// `known` only saves time. It goes in for the plane `here`, and comes out for the plane above.
 template <class Real>
 Range flag_fast_cells(const Stencil<Real>& velocity, double limit, const RoomWeights& room,
-                      Patch patch, ByRow<RowRoom>& known, ByRow<RowFlags>& flags);
+                      Patch patch, FaceSearch<Real>& search, ByRow<RowFlags>& flags);
 
 }  // namespace millrace::inline kernels

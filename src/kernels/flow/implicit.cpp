@@ -55,7 +55,10 @@ class ImplicitLines {
       any |= backs.chunks[k - patch_.rows.begin] = own;
     }
     if (in_band) eliminate_in_band(backs);
-    backs.count = any != 0 ? eliminate_own(excess, below, backs) : 0;
+    backs.count = any == 0 ? 0
+                  : excess.older.here != excess.now.here
+                      ? eliminate_own<true>(excess, below, backs)
+                      : eliminate_own<false>(excess, below, backs);
   }
 
   // What lies beside the cells may decide whether a chunk has backs of its own. So a line with no
@@ -124,66 +127,80 @@ class ImplicitLines {
     }
   }
 
+  struct OwnWeights {
+    ExcessTerms<Real, kScalar> terms;
+    std::array<RowOfLines<Real>, kSlots> plain;
+    Weights band;
+    Vector<Real> one;
+    // The band's backs in the plane below, for a chunk that has none of its own.
+    alignas(64) std::array<std::array<Real, kChunk<Real>>, kSlots> band_below;
+  };
+
+  // Returns whether any of its backs differs from the band's. Those below are `apart` for each
+  // slot.
+  template <bool kExcess, bool kHasOlder>
+  HWY_INLINE bool eliminate_vector(const OwnWeights& w, RowPlaces row, Index i,
+                                   const Real* backs_below, Index apart, const Real* backs) {
+    const Cursor<Real> next(next_, row, i);
+    auto differs = hn::FirstN(LanesOf<Real>(), 0);
+    const auto solve = [&](int c, const auto& add_excess) MILLRACE_INLINED {
+      RowOfLines<Real> line = w.plain[c];
+      line.r = held(next.at(c));
+      writer_.retire(line.r);
+      if (diagonals_ != nullptr)
+        line.own = line.own + load(diagonals_->values + c * kSlot + row.here + i);
+      add_excess(line);
+      const Vector<Real> pivot =
+          w.one / negated_multiply_add(line.lower, load(backs_below + c * apart),
+                                       line.own + (line.lower + line.upper));
+      writer_.put(pivot * multiply_add(line.lower, next.at(c, -along(kV)), line.r), next.place(c));
+      Writer<Real>::lay(pivot * line.upper, backs + c * kSlot);
+      differs = hn::Or(differs, pivot * line.upper != w.band[c]);
+    };
+    if constexpr (kExcess)
+      w.terms.template for_each_slot<kHasOlder>(row, i, solve);
+    else
+      for_each_slot([&](int c) MILLRACE_INLINED { solve(c, [](RowOfLines<Real>&) HWY_ATTR {}); });
+    return !hn::AllFalse(LanesOf<Real>(), differs);
+  }
+
   // Those that are flagged in `backs`. It leaves the flags of those whose backs differ from the
   // band's, and returns the count of their values.
+  template <bool kHasOlder>
   HWY_INLINE Index eliminate_own(const Excess<Real>& excess, const EliminatedPlane<Real>& below,
                                  const OwnBacks<Real>& backs) {
-    const ExcessTerms<Real, kScalar> terms(excess, rows_);
-    std::array<RowOfLines<Real>, kSlots> plain;
-    Weights band_below;
+    OwnWeights w{{excess, rows_}, {}, backs_, all(1)};
     for_each_slot([&](int c) HWY_ATTR {
-      plain[c] = {all(rows_[c].band.lower), all(rows_[c].band.upper), all(rows_[c].band.own),
-                  all(0)};
-      band_below[c] =
-          all(below.rows != nullptr ? (*below.rows)[c].template band_in<Real>().back : 0);
+      w.plain[c] = {all(rows_[c].band.lower), all(rows_[c].band.upper), all(rows_[c].band.own),
+                    all(0)};
+      if (below.rows != nullptr)
+        w.band_below[c].fill((*below.rows)[c].template band_in<Real>().back);
     });
-    const Real* of_row_below = below.rows != nullptr ? below.backs.values : backs.values;
+    keep_in_memory<Real>(w);
+    const Real* of_row_below = below.backs.values;
     const Real* unwritten = backs.values;
     for (Index k = patch_.rows.begin; k < patch_.rows.end; ++k) {
       const RowPlaces row = patch_.around(k);
       const RowFlags fast = excess.chunks[k];
       const RowFlags lower = below.rows != nullptr ? below.backs.chunks[k - patch_.rows.begin] : 0;
       RowFlags kept = 0;
-      const auto eliminate_chunk = [&](Index first, RowFlags flag) HWY_ATTR {
-        const Real* const from = of_row_below + std::popcount(lower & (flag - 1)) * kChunk<Real>;
-        // No branch, since the processor could not foresee it.
-        const auto has_own = hn::FirstN(LanesOf<Real>(), (lower & flag) != 0 ? kLanes<Real> : 0);
-        auto differs = hn::FirstN(LanesOf<Real>(), 0);
+      const auto eliminate_chunk = [&](Index first, RowFlags flag) MILLRACE_INLINED {
+        // With no branch, since the processor could not foresee it.
+        const std::array<const Real*, 2> sources{
+            w.band_below[0].data(),
+            of_row_below + std::popcount(lower & (flag - 1)) * kChunk<Real>};
+        const auto has_own = static_cast<Index>((lower & flag) != 0);
+        const Index apart = kChunk<Real> + has_own * (kSlot - kChunk<Real>);
+        bool differs = false;
         for (Index lane = 0; lane < kChunk<Real>; lane += kLanes<Real>) {
-          std::array<RowOfLines<Real>, kSlots> lines = plain;
-          const Index place = row.here + first + lane;
-          for_each_slot([&](int c) HWY_ATTR {
-            lines[c].r = load(next_.here + c * kSlot + place);
-            writer_.retire(lines[c].r);
-            if (diagonals_ != nullptr)
-              lines[c].own = lines[c].own + load(diagonals_->values + c * kSlot + place);
-          });
-          const auto solve = [&](int c) HWY_ATTR {
-            const RowOfLines<Real>& line = lines[c];
-            const Vector<Real> back_below =
-                hn::IfThenElse(has_own, load(from + c * kSlot + lane), band_below[c]);
-            const Vector<Real> pivot =
-                all(1) /
-                negated_multiply_add(line.lower, back_below, line.own + (line.lower + line.upper));
-            const Vector<Real> from_below = load(next_.below + c * kSlot + place);
-            writer_.put(pivot * multiply_add(line.lower, from_below, line.r),
-                        next_.here + c * kSlot + place);
-            Writer<Real>::lay(pivot * line.upper, unwritten + c * kSlot + lane);
-            differs = hn::Or(differs, pivot * line.upper != backs_[c]);
-          };
-          if ((fast & flag) == 0) {
-            for_each_slot(solve);
-            continue;
-          }
-          const auto around = terms.around(row, first + lane);
-          for_each_slot([&](int c) HWY_ATTR {
-            terms.add(around, c, lines[c]);
-            solve(c);
-          });
+          const Real* const from = sources[has_own] + lane;
+          differs |= (fast & flag) != 0 ? eliminate_vector<true, kHasOlder>(
+                                              w, row, first + lane, from, apart, unwritten + lane)
+                                        : eliminate_vector<false, false>(w, row, first + lane, from,
+                                                                         apart, unwritten + lane);
         }
-        const auto keeps = static_cast<RowFlags>(!hn::AllFalse(LanesOf<Real>(), differs));
-        kept |= flag & -keeps;
-        unwritten += keeps * kChunk<Real>;
+        kept |= flag & -static_cast<RowFlags>(differs);
+        unwritten += static_cast<Index>(differs) * kChunk<Real>;
       };
       for_each_chunk<Real>(backs.chunks[k - patch_.rows.begin], eliminate_chunk);
       backs.chunks[k - patch_.rows.begin] = kept;

@@ -17,7 +17,8 @@ namespace millrace::inline kernels::HWY_NAMESPACE::flow {
 template <class Real>
 class Room {
  public:
-  HWY_INLINE explicit Room(const RoomWeights& w) : most_(all(w.most)), least_(all(w.least)) {
+  HWY_INLINE explicit Room(const RoomWeights& w)
+      : most_(all(w.most)), least_(all(w.least)), full_(all(1)) {
 #pragma GCC unroll 2
     for (int c = kU; c <= kW; c += kW - kU) {
       per_two_lengths_[c] = all(w.per_length.of(c) / 2);
@@ -28,10 +29,13 @@ class Room {
   }
 
   // Of the cells at `shift`.
-  HWY_INLINE Vector<Real> operator()(const Cells<Real>& velocity, Shift shift) const {
-    return hn::Min(hn::Max(unclamped(velocity, shift), least_), all(1));
+  HWY_INLINE Vector<Real> operator()(const Cursor<Real>& velocity, Shift shift) const {
+    return held(clamped(unclamped(velocity, shift)));
   }
-  HWY_INLINE Vector<Real> unclamped(const Cells<Real>& velocity, Shift shift) const {
+  HWY_INLINE Vector<Real> clamped(Vector<Real> room) const {
+    return hn::Min(hn::Max(room, least_), full_);
+  }
+  HWY_INLINE Vector<Real> unclamped(const Cursor<Real>& velocity, Shift shift) const {
     const auto take = [&](int c, Vector<Real> from) HWY_ATTR {
       const Vector<Real> both = velocity.at(c, shift) + velocity.at(c, shift + along(c));
       return negated_multiply_add(per_two_lengths_[c], hn::Abs(both + twice_means_[shift.y + 1][c]),
@@ -43,7 +47,7 @@ class Room {
  private:
   static constexpr Spread<Real> all{};
 
-  Vector<Real> most_, least_;
+  Vector<Real> most_, least_, full_;
   // Only u and w have these.
   Triple<Real> per_two_lengths_;
   std::array<Triple<Real>, 3> twice_means_;

@@ -106,13 +106,18 @@ class Cursor {
     const std::array places{row.behind, row.here, row.ahead};
 #pragma GCC unroll 9
     for (int n = 0; n < 9; ++n)
-      lines_[n] =
-          reinterpret_cast<std::uintptr_t>(sheets[n / 3]) + (places[n % 3] + i) * sizeof(Real);
+      lines_[n] = held_scalar(reinterpret_cast<std::uintptr_t>(sheets[n / 3]) +
+                              (places[n % 3] + i) * sizeof(Real));
   }
 
   HWY_INLINE void move_on() {
 #pragma GCC unroll 9
     for (std::uintptr_t& line : lines_) line = held_scalar(line + sizeof(Vector<Real>));
+  }
+  // The same in a loop that is unrolled, where GCC does better by itself.
+  HWY_INLINE void skip() {
+#pragma GCC unroll 9
+    for (std::uintptr_t& line : lines_) line += sizeof(Vector<Real>);
   }
   HWY_INLINE const Real* place(int slot, Shift shift = {}) const {
     // NOLINTNEXTLINE(performance-no-int-to-ptr): a sheet that is not read may be null
@@ -158,6 +163,18 @@ template <class Real, class Body>
 HWY_INLINE void along_row(const Patch& patch, const Body& body) {
   const Range row = patch.whole_row();
   for (Index i = row.begin; i < row.end; i += kLanes<Real>) body(i);
+}
+
+// The same for a short body, whose loop would cost as much as itself.
+template <class Real, class Body>
+HWY_INLINE void along_row_unrolled(const Patch& patch, const Body& body) {
+  const Range row = patch.whole_row();
+  Index i = row.begin;
+  for (; i + 4 * kLanes<Real> <= row.end; i += 4 * kLanes<Real>) {
+#pragma GCC unroll 4
+    for (Index n = 0; n < 4; ++n) body(i + n * kLanes<Real>);
+  }
+  for (; i < row.end; i += kLanes<Real>) body(i);
 }
 
 // Calls body(row, places, i) for each vector of the patch's whole rows.

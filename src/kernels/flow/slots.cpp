@@ -20,41 +20,42 @@ Index chunk_values() {
 template <class Real>
 HWY_FLATTEN FramedBits<Real> copy_rows(const Real* from, Index pitch, const Frame<Real>& frame,
                                        Sheet<Real> to, Patch patch, Ledger<Real>& ledger) {
-  const Range row = patch.whole_row();
-  const Range own_rows = frame.own.z, all_rows = frame.whole.z;
-  // The vectors of a row that hold only the tile's own cells.
-  const Index first_plain = row.begin + round_up(kMargin, kLanes<Real>);
-  const Index end_plain = frame.own.x.end - kLanes<Real> + 1;
-  Bits<Real> plain, in_rim, beside;
-  for (Index k = patch.rows.begin; k < patch.rows.end; ++k) {
-    const Real* const line = from + k * pitch;
-    const Sheet<Real> copy = to + patch.places[k];
-    const bool is_own = own_rows.contains(k), counts = all_rows.contains(k);
-    const auto take = [&](Index i) HWY_ATTR {
-      const Vector<Real> value = load(line + i);
-      Writer<Real>::lay(value, copy + i);
-      return value;
-    };
-    const auto take_edge = [&](Index i) HWY_ATTR {
-      const Vector<Real> value = take(i);
-      const Vector<Real> own =
-          is_own ? hn::And(value, load(frame.own_cells.line() + i)) : hn::Zero(LanesOf<Real>());
-      const Vector<Real> read =
-          counts ? hn::And(value, load(frame.all_cells.line() + i)) : hn::Zero(LanesOf<Real>());
-      plain.add(own);
-      in_rim.add(hn::Xor(read, own));
-      beside.add(hn::Xor(value, read));
-    };
-    Index i = row.begin;
-    if (is_own) {
-      for (; i < first_plain; i += kLanes<Real>) take_edge(i);
-#pragma GCC unroll 4
-      for (; i < end_plain; i += kLanes<Real>) plain.add(take(i));
+  // Whole rows go first, and what lies outside the tile or its frame is then taken out.
+  BitSum<Real> of_all = 0;
+  FramedBits<Real> bits;
+  const auto copy = [&](Range rows, bool are_own, bool count) MILLRACE_INLINED {
+    if (rows.empty()) return;
+    const Range row = patch.whole_row();
+    const Index tail = (frame.own.x.end + kMargin) / kLanes<Real> * kLanes<Real> - kMargin;
+    const Index head = std::min(row.begin + round_up(kMargin, kLanes<Real>), tail);
+    Bits<Real> whole, outside, beside;
+    for (Index k = rows.begin; k < rows.end; ++k) {
+      const Real* const line = from + k * pitch;
+      const Sheet<Real> sheet = to + patch.places[k];
+      along_row_unrolled<Real>(patch, [&](Index i) HWY_ATTR {
+        const Vector<Real> value = held(load(line + i));
+        Writer<Real>::lay(value, sheet + i);
+        whole.add(value);
+      });
+      const auto take_out = [&](Range cells) MILLRACE_INLINED {
+        for (Index i = cells.begin; i < cells.end; i += kLanes<Real>) {
+          outside.add(hn::AndNot(load(frame.own_cells.line() + i), load(sheet + i)));
+          beside.add(hn::AndNot(load(frame.all_cells.line() + i), load(sheet + i)));
+        }
+      };
+      take_out({row.begin, head});
+      take_out({tail, row.end});
     }
-    for (; i < row.end; i += kLanes<Real>) take_edge(i);
-  }
-  const FramedBits<Real> bits{plain.total(), in_rim.total()};
-  ledger.enter(bits.inner + bits.frame + beside.total());
+    const BitSum<Real> all = whole.total(), inner = are_own ? all - outside.total() : 0;
+    of_all += all;
+    bits.inner += inner;
+    if (count) bits.frame += all - beside.total() - inner;
+  };
+  const std::array edges{patch.rows.begin, frame.whole.z.begin, frame.own.z.begin,
+                         frame.own.z.end,  frame.whole.z.end,   patch.rows.end};
+  for (int n = 0; n < 5; ++n)
+    copy(patch.rows.intersect({edges[n], edges[n + 1]}), n == 2, n > 0 && n < 4);
+  ledger.enter(of_all);
   return bits;
 }
 
@@ -100,8 +101,9 @@ template <class Real>
 HWY_FLATTEN BitSum<Real> bits_in(Sheet<Real> sheet, Index slots, Patch patch) {
   Bits<Real> bits;
   for (; slots > 0; --slots, sheet += kSlotValues<Real>)
-    for_each_vector<Real>(patch, [&](Index, RowPlaces row, Index i)
-                                     HWY_ATTR { bits.add(load(sheet + row.here + i)); });
+    for (Index row = patch.rows.begin; row < patch.rows.end; ++row)
+      along_row_unrolled<Real>(patch, [&, line = sheet + patch.places[row]](Index i)
+                                          HWY_ATTR { bits.add(load(line + i)); });
   return bits.total();
 }
 

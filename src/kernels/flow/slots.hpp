@@ -2,25 +2,11 @@
 // ghosts, and a mean flow along z.
 #pragma once
 
+#include "kernels/flow/cell_mask.hpp"
 #include "kernels/flow/momentum.hpp"
 #include "kernels/flow/plane_bits.hpp"
 
 namespace millrace::inline kernels {
-
-// For each place of a row, all ones in some cells and zero elsewhere.
-template <class Real>
-class CellMask {
- public:
-  void set(Range cells, Index width) {
-    std::fill_n(values_.begin(), width, Real{0});
-    std::fill_n(values_.begin() + kMargin + cells.begin, cells.size(),
-                std::bit_cast<Real>(~BitSum<Real>{0}));
-  }
-  const Real* line() const { return values_.data() + kMargin; }
-
- private:
-  alignas(64) std::array<Real, kLongestRow * kVectorValues<Real>> values_;
-};
 
 // How an array in main memory is checked: by the sums of a tile's own cells, and of the rest of a
 // box around them.

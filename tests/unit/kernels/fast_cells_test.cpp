@@ -73,7 +73,9 @@ class RandomPlanes {
 template <class Real>
 void expect_plain_flags(Index cells, Index margin) {
   RandomPlanes<Real> planes(cells, margin);
-  ByRow<RowRoom> known;
+  FaceSearch<Real> known;
+  known.begin_tile(planes.patch);
+  known.begin_strip(planes.patch);
   Index flagged = 0;
   for (Index j = 0; j + 1 < RandomPlanes<Real>::kPlanes; ++j) {
     ByRow<RowFlags> found;
