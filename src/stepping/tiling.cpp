@@ -26,63 +26,103 @@ std::vector<Range> cuts_in_x(Range x, Index vector) {
   return ranges;
 }
 
-// The count of tiles in z that the threads finish soonest. A tile repeats a few rows of its
-// neighbours, and deep tiles repeat the least. The inner tiles in x go before the outer ones.
-Index count_in_z(Index groups, Index deepest, Index inner_in_x, Index outer_in_x, int threads) {
-  constexpr Index kRepeatedRows = 4;
-  Index best = 0;
-  Index least_rows = 0;
+// A tile repeats about so many rows of its neighbours' work.
+constexpr Index kRepeatedRows = 4;
+// Work that needs no ghosts can hide a slow link. Thin tiles along the edges in z leave the most of
+// it. But the threads must then meet between the kinds of tiles, which may cost this much at most.
+constexpr Index kEdgeGroups = 3;
+constexpr double kWorthOfOverlap = 1.05;
 
-  for (Index count = ceil_div(groups, deepest / kRowsInGroup); count <= groups; ++count) {
-    const Index rows =
-        (ceil_div(count * inner_in_x, threads) + ceil_div(count * outer_in_x, threads)) *
-        (ceil_div(groups, count) * kRowsInGroup + kRepeatedRows);
-    if (best != 0 && rows >= least_rows) continue;
-    best = count;
-    least_rows = rows;
+// The ways to cut one block.
+class Cuts {
+ public:
+  Cuts(const Box& block, const Layout& layout, Index vector)
+      : block_(block),
+        layout_(layout),
+        in_x_(cuts_in_x(block.x, vector)),
+        groups_(ceil_div(block.z.size(), kRowsInGroup)) {
+    Index widest = 0;
+    for (const Range x : in_x_) widest = std::max(widest, vectors_in(x, vector));
+    deepest_ = deepest_tile(widest) / kRowsInGroup;
   }
-  return best;
-}
+
+  Index groups() const { return groups_ * std::ssize(in_x_); }
+
+  // Of those with so many groups at each edge in z, the one that the threads finish soonest.
+  std::vector<Tile> best(Index edge, bool overlaps, int threads) const {
+    const Range middle{edge, groups_ - edge};
+    const Index fewest = ceil_div(middle.size(), deepest_);
+    std::vector<Tile> best;
+    for (Index count = fewest; count <= std::min(middle.size(), fewest + 2 * (threads - 1));
+         ++count) {
+      std::vector<Tile> tiles = tiles_of(middle, count, overlaps);
+      if (best.empty() || rows_taken(tiles, threads) < rows_taken(best, threads))
+        best = std::move(tiles);
+    }
+    return best;
+  }
+
+  // By the busiest thread.
+  static Index rows_taken(std::span<const Tile> tiles, int threads) {
+    Index rows = 0;
+    for (const HaloPart part : kHaloParts) {
+      Index count = 0, deepest = 0;
+      for (const Tile& tile : tiles) {
+        if (tile.needs != part) continue;
+        ++count;
+        deepest = std::max(deepest, tile.z.size() + kRepeatedRows);
+      }
+      rows += ceil_div(count, threads) * deepest;
+    }
+    return rows;
+  }
+
+ private:
+  HaloPart needs_of(Range z, Range x, bool overlaps) const {
+    const auto reaches_out = [&](Range tile, Range own, Index pencils) {
+      return pencils > 1 &&
+             (!overlaps || tile.begin - kMargin < own.begin || tile.end + kMargin >= own.end);
+    };
+    return reaches_out(z, block_.z, layout_.in_z())   ? HaloPart::all
+           : reaches_out(x, block_.x, layout_.in_x()) ? HaloPart::across_x
+                                                      : HaloPart::none;
+  }
+
+  std::vector<Tile> tiles_of(Range middle, Index count, bool overlaps) const {
+    std::vector<Range> in_z{{0, middle.begin}, {middle.end, groups_}};
+    for (Index n = 0; n < count; ++n) in_z.push_back(middle.part(n, count));
+    std::vector<Tile> tiles;
+    for (const Range part : in_z) {
+      const Range z = Range{block_.z.begin + part.begin * kRowsInGroup,
+                            block_.z.begin + part.end * kRowsInGroup}
+                          .intersect(block_.z);
+      for (Index place = 0; place < std::ssize(in_x_) && !part.empty(); ++place)
+        tiles.push_back(
+            {z, in_x_[place], place * groups_ + part.begin, needs_of(z, in_x_[place], overlaps)});
+    }
+    return tiles;
+  }
+
+  const Box& block_;
+  const Layout& layout_;
+  const std::vector<Range> in_x_;
+  const Index groups_;  // in z
+  Index deepest_;       // in groups
+};
 
 }  // namespace
 
 Tiling::Tiling(const Box& block, const Layout& layout, int threads, Index vector) {
-  const auto reaches_out = [](Range tile, Range own, Index pencils) {
-    return pencils > 1 && (tile.begin - kMargin < own.begin || tile.end + kMargin >= own.end);
-  };
-  const std::vector<Range> in_x = cuts_in_x(block.x, vector);
-  const Index outer =
-      std::ranges::count_if(in_x, [&](Range x) { return reaches_out(x, block.x, layout.in_x()); });
-  Index widest = 0;
-  for (const Range x : in_x) widest = std::max(widest, vectors_in(x, vector));
-  const Range all{0, ceil_div(block.z.size(), kRowsInGroup)};
-  groups = all.size() * std::ssize(in_x);
-
-  // With several cores the link is the limit, and work that needs no ghosts can hide it. Thin tiles
-  // along the edges in z leave the most of that.
-  constexpr Index kEdgeGroups = 3;
+  const Cuts cuts(block, layout, vector);
+  groups = cuts.groups();
   const bool thin_edges = threads > 1 && layout.in_z() > 1 && block.z.size() > 20 * kEdgeGroups;
-  const Range middle = thin_edges ? Range{kEdgeGroups, all.end - kEdgeGroups} : all;
-  std::vector<Range> in_z{{0, middle.begin}, {middle.end, all.end}};
-  const Index count =
-      count_in_z(middle.size(), deepest_tile(widest), std::ssize(in_x) - outer, outer, threads);
-  for (Index n = 0; n < count; ++n) in_z.push_back(middle.part(n, count));
-
-  std::vector<Tile> all_tiles;
-  for (const Range part : in_z) {
-    const Range z =
-        Range{block.z.begin + part.begin * kRowsInGroup, block.z.begin + part.end * kRowsInGroup}
-            .intersect(block.z);
-    for (Index place = 0; place < std::ssize(in_x) && !part.empty(); ++place) {
-      const HaloPart needs = reaches_out(z, block.z, layout.in_z())             ? HaloPart::all
-                             : reaches_out(in_x[place], block.x, layout.in_x()) ? HaloPart::across_x
-                                                                                : HaloPart::none;
-      all_tiles.push_back({z, in_x[place], place * all.size() + part.begin, needs});
-    }
-  }
-  std::ranges::stable_sort(all_tiles, {}, &Tile::needs);
-  for (Index n = 0; Tile & tile : all_tiles) tile.number = n++;
-  tiles = std::move(all_tiles);
+  std::vector<Tile> chosen = cuts.best(thin_edges ? kEdgeGroups : 0, true, threads);
+  if (std::vector<Tile> even = cuts.best(0, false, threads);
+      kWorthOfOverlap * Cuts::rows_taken(even, threads) < Cuts::rows_taken(chosen, threads))
+    chosen = std::move(even);
+  std::ranges::stable_sort(chosen, {}, &Tile::needs);
+  for (Index n = 0; Tile & tile : chosen) tile.number = n++;
+  tiles = std::move(chosen);
 }
 
 std::span<const Tile> Tiling::needing(HaloPart part) const {
