@@ -61,7 +61,7 @@ after 3 at 215 and at 250 MiB, with up to 140 MB held unused by workers that had
 - **The reserve was taken.** All workers get their floors at once, and each saw the same free room. Each removal also let a floor take 32 kB more than it had freed. A worker now looks again
   after it has allocated, and gives back what the reserve lacks, but never more than the free room that it has just taken. So other programs gain nothing by it.
 - **Some workers seemed to have only their floors.** The leader added the neighbours' floors to a report, and later subtracted newer figures. It then placed saves on fewer holders, whose floors did not cover them.
-- **No worker can use another's floor.** Once one refuses a write on a disk that copies and floors have filled, the leader takes all floors there away until the saves in flight have ended.
+- **No worker can use another's floor.** Once one refuses a write on a disk that copies and floors have filled, the leader takes all floors there away until a save has committed.
   It does not if the reserve is gone, since other programs have then filled the disk, and what was given up would not come back.
 
 With all three mended, the job made 6 saves at 215, 230 and 250 MiB. They were not measured singly. A lock for a whole file system was rejected, since one stopped worker would block the others' saves.

@@ -49,7 +49,7 @@ on a busy machine and one on cores that it shared with tests. The old planner wa
 | 400 | 8,400 | 18 | 1.07; 1.6 |
 | 2,000 | 10,000 | 22 | 0.84; 1.7 |
 
-Over a third of that is spent in looking workers up by name, so numbering them is the next step.
+[Tight disks](tight-disks.md#planning) halved that.
 
 ## How much room is spare
 
@@ -79,7 +79,7 @@ about room is written twice. A first turn lets replaced copies go, and fallbacks
 
 The code was meant to shrink by a quarter, and grew from 3,600 lines to 4,200. The search and six ways to state the goal went, but the counting of bytes, moves, eviction and the warning are new.
 A dataset that is blocked is still looked at every 30 s, since a failed link lapses without an event.
-A move needs room for a whole dataset's new fragments beside its old ones, so a save that takes over about two fifths of the disks cannot get a new code for a further rack.
+A move needed room for a whole dataset's new fragments beside its old ones, so a save that takes over about two fifths of the disks could not get a new code for a further rack. It now [moves in parts](tight-disks.md).
 
 ## A fallback that goes for room leaves its goal behind
 

@@ -211,7 +211,7 @@ std::set<NodeName> thin_out(Cluster& cluster, Dataset& dataset, std::vector<Work
 std::vector<Worker*> cramped_by(Cluster& cluster, const Dataset& dataset, Index bytes) {
   std::vector<Worker*> cramped;
   for (auto& [name, worker] : cluster.workers)
-    if (worker.up() && usable_bytes(worker) < bytes &&
+    if (worker.up() && room_on(worker, WriteClass::save) < bytes &&
         std::ranges::binary_search(worker.inventory, dataset.id()))
       cramped.push_back(&worker);
   return cramped;
@@ -227,7 +227,9 @@ bool is_cramped(Cluster& cluster, const Job& job) {
     const Worker* const worker = find(cluster.workers, member.name);
     return worker != nullptr && worker->up() && is_filled_by_copies(*worker, bytes);
   };
-  const auto has_room = [&](const Worker* worker) { return usable_bytes(*worker) >= bytes; };
+  const auto has_room = [&](const Worker* worker) {
+    return room_on(*worker, WriteClass::save) >= bytes;
+  };
   return std::ranges::any_of(attempt.members, is_filled) &&
          std::ranges::count_if(healthy_workers(cluster), has_room) < attempt.machines();
 }

@@ -154,7 +154,8 @@ bool fit(const Cluster& cluster, const Placements& placements, Index shard_bytes
       loads[holder] += shard_bytes / placement.data_fragments;
   return std::ranges::all_of(loads, [&](const auto& load) {
     const Worker* const holder = find(cluster.workers, NodeName(load.first));
-    return holder == nullptr || is_full(*holder) || usable_bytes(*holder) >= load.second + more;
+    return holder == nullptr || is_full(*holder) ||
+           room_on(*holder, WriteClass::save) >= load.second + more;
   });
 }
 

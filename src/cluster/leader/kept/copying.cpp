@@ -186,7 +186,7 @@ std::set<NodeName> lacking_room_to_save(Cluster& cluster) {
     const Index bytes = disk_bytes_of_a_save(cluster, job);
     for (const Member& member : job.members())
       if (const Worker* const worker = find(cluster.workers, member.name);
-          worker != nullptr && worker->up() && usable_bytes(*worker) < bytes)
+          worker != nullptr && worker->up() && room_on(*worker, WriteClass::save) < bytes)
         names.insert(member.name);
   }
   return names;

@@ -21,10 +21,6 @@ Index room_on(const Worker& worker, WriteClass purpose, Index freed) {
   return std::max<Index>(room - worker.floor_bytes - worker.floors_beside.asked, 0);
 }
 
-Index usable_bytes(const Worker& worker, Index freed) {
-  return room_on(worker, WriteClass::save, freed);
-}
-
 Index unheld_bytes(const Worker& worker) {
   const Index free = worker.free_disk_bytes.value_or(worker.info().disk_bytes);
   return std::max<Index>(free - worker.floor.held - worker.floors_beside.held, 0);
@@ -32,7 +28,7 @@ Index unheld_bytes(const Worker& worker) {
 
 bool is_full(const Worker& worker) {
   return worker.is_unwritable || worker.is_hung ||
-         (worker.free_disk_bytes && usable_bytes(worker) == 0);
+         (worker.free_disk_bytes && room_on(worker, WriteClass::save) == 0);
 }
 
 bool has_only_its_floor(const Worker& worker) {
@@ -40,7 +36,7 @@ bool has_only_its_floor(const Worker& worker) {
 }
 
 bool is_filled_by_copies(const Worker& worker, Index bytes) {
-  return usable_bytes(worker) < bytes && has_its_reserve(worker);
+  return room_on(worker, WriteClass::save) < bytes && has_its_reserve(worker);
 }
 
 bool has_disk_just_changed(const Cluster& cluster, const Worker& worker) {

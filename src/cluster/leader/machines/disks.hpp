@@ -9,8 +9,6 @@ inline constexpr double kDiskReportSeconds = 5;  // for every disk to be measure
 
 // The bytes that writes for that purpose may still put on its disk, if so many were freed.
 Index room_on(const Worker& worker, WriteClass purpose, Index freed = 0);
-// The room for copies on its disk, if that many bytes were freed.
-Index usable_bytes(const Worker& worker, Index freed = 0);
 // The free bytes that no floor holds, which are all that other programs can have.
 Index unheld_bytes(const Worker& worker);
 // It has no room for a copy, or cannot write one. It gets neither ranks nor fragments.
