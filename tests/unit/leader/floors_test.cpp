@@ -175,6 +175,7 @@ TEST_F(OneHost, SavesInMemoryCountAsMemory) {
     return submit([&](WorkerInfo& info) {
       // Each of four workers has a whole copy of every shard.
       info.memory_bytes = 4 * (need_.memory_bytes + saves * 4 * need_.state_bytes);
+      info.disk_bytes = info.memory_bytes;
       info.surroundings.is_folder_in_memory = true;
     });
   };
