@@ -34,6 +34,13 @@ Those that remain are at 85% or more. The weaker job and the refused saves follo
 
 The tests that a waiting drain has a note asked whether the field was there, and it always is. Once they asked for text, 3 of the 84 seeds failed: two by the large cluster that becomes small, and one whose running job's saves kept a worker.
 
+Two were then tried on real workers with small tmpfs disks, once before and once after.
+
+| | Before | After |
+| --- | --- | --- |
+| One of 12 workers in six racks is drained, with disks 62% full | Still `draining` after 240 s | `drained` after 103 s, with disks up to 90% on the way. The save was then exported with two racks wiped |
+| A job on four workers is resumed after a restart, with room for 2.4 saves | One save, and then none for about 50 s | A save every 5 to 10 s from the start |
+
 ## How much a drain may take
 
 | Limit for a new code | Outcome |
