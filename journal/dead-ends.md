@@ -36,6 +36,22 @@ the worst point of the lone wall. 0.55% was enough for turbulence, but let 1.3% 
 **The core crosses at most 0.4 of a cell.** The old limit had hidden this. On a grid at rest the stages damp the core's small eddies, while the dissipation against which that is set lies at the wall.
 `rough` had -2.1% in the core's gradients at 0.46 of a cell, and -0.9% at 0.34. A flat channel with `frame_velocity = 0` has -2.3% from the same cause, which is not changed here.
 
+## The result
+
+Each has one or two twins, of about 100 viscous units or fewer. Planes whose rms is under 3% of the peak are left out, since they are nearly all ground. The first two were used for tuning.
+
+| Ground | Steps over a flat wall's | What binds | Drag | rms velocity | rms gradient | `plan`'s step over the run's |
+| --- | --- | --- | --- | --- | --- | --- |
+| A lone hill | 4 to 6.5, as its flow develops | The walls' and the energy's errors | 0.00 | -0.18 | -0.6 | 0.9 to 1.4 |
+| `rough` | 3.1 | The core's crossing | | | | 0.93 |
+| Random terrain | 5.1 | Likewise | 0.01 | -0.17 | -0.9 | 0.92 |
+| Waves along x | 5.2 | Likewise | 0.03 | -0.46 | -1.2 | 0.77 |
+| Small riblets | 1.4 | The shear | 0.00 | -0.41 | -1.6 | |
+| A sinusoid at Re_tau 550, at time 9 | 8, and 13 at time 3 | The walls' error | 0.01 | -0.04 | 0.1 | 1.5, and 2.3 |
+
+The last misses the aim of 6, with an error that is far under the bounds. The limit on the walls' error takes the crests for a wall, and sums the pressure in the ground too. It stays, since the flat wall
+beside a lone hill needs it. The coarse hill and bumps of the first table are still held by the seepage, at steps of 0.012 and 0.010.
+
 ## What lost
 
 | Option | Outcome |
@@ -44,4 +60,3 @@ the worst point of the lone wall. 0.55% was enough for turbulence, but let 1.3% 
 | Closing every cell that has a roof | The Stokes sinusoid's equivalent wall moves from 2.49 to 2.66, where 2.334 is right |
 | No limit, once the dead ends are closed | Riblets once grew to 22% in a few points, for a time unit, and a lone wall lets 2% through |
 | Long stages over ground | Not tried. Their guess takes the pressure to travel, and the ground's stands still |
-

@@ -31,15 +31,23 @@ The case decides which, since no measure that I found tells a dipole from turbul
 
 I first gave canopies 100% too. That passed on `canopy180`, but a new, dense one had -3.9% in the core's gradients. At 35% it had -2.3%, in its top plane.
 
+The constants were chosen on the flows that are marked *. Each row has one or two twins.
+
 | Flow | Steps over the channel's, before | After | Drive | Power | rms velocity | rms gradient | `plan`'s step over the run's |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| The manual's farm | 3.2 | 1.84 | 0.05 | 0.01 | 0.22 | 0.45 | 1.11 |
-| Two discs at Re_tau 550 | | 1.25 | 0.06 | -0.06 | -0.38 | -2.0, in one twin | 1.0 |
-| Two yawed discs | | 1.8 | 0.04 | 0.07 | -0.10 | -0.36 | 0.9 |
-| `canopy180` | 2.6 | 2.0 | 0.08 | | 0.45 | 1.1 | 1.2 |
-| A thin canopy at Re_tau 550, which the walls' limit holds | | 2.7 | 0.00 | | 0.07 | -0.31 | 1.0 |
+| The manual's farm* | 3.2 | 1.84 | 0.02 | 0.03 | 0.19 | 0.5 | 1.11 |
+| Two discs at Re_tau 550 | | 1.25 | 0.06 | -0.06 | -0.38 | -1.9 | 0.82 |
+| Two yawed discs | | 1.8 | 0.04 | 0.06 | -0.11 | -0.4 | 1.0 |
+| `canopy180`* | 2.6 | 2.0 | 0.07 | | 0.45 | 1.1 | 1.18 |
+| A dense canopy* | | 2.2 | 0.11 | | -0.26 | -2.3 | 0.78 |
+| A tall, sparse one | | 1.7 | 0.03 | | 0.34 | 0.8 | 0.81 |
+| One between those | | 2.3 | 0.01 | | -0.17 | -0.5 | 1.2 |
+| A thin one at Re_tau 550, which the walls' limit holds | | 2.7 | 0.00 | | 0.07 | -0.3 | 1.07 |
 
-So the aim of 1.5 is met only on the finer grid. The farm is held by the layouts' tolerance, and canopies by the gradients. Their eddies do turn 1.7 to 2 times as fast as the channel's.
+The channels' steps are from before the core's long step grew from 1.35 to 1.5, which raises these ratios by up to a tenth. All 63 canopies among the 500 seeds of the scan of layouts pass, with gaps of up to 3.3e-5.
+
+So the aim of 1.5 is met only by the discs at Re_tau 550. The manual's farm is held by the layouts' tolerance. Canopies are held by the dense one's gradients, and the others could bear more.
+A limit on each plane's own loss would tell them apart, and was not built.
 
 ## The estimate
 
