@@ -12,6 +12,9 @@ using Word = BrickCoder::Word;
 constexpr Index kCodeFormat = 1;  // the table's last entry
 constexpr Index kWordBytes = sizeof(Word);
 
+// With so many, writing takes longer than coding. Each has a few megabytes.
+constexpr int kMostCoders = 8;
+
 constexpr Index kBytesAtOnce = 1 << 20;  // of codes that are fetched, or else one brick's
 constexpr std::size_t kMostTables = 32;
 constexpr Index kMostBegunBytes = 6 << 20;
@@ -43,21 +46,27 @@ bool CodedLayout::allows(Index bytes) const {
   return bytes % kWordBytes == 0 && bytes >= profiles.back() + table_bytes();
 }
 
-Payload coded_payload(std::span<const NamedArray> arrays) {
-  return [arrays](const std::function<void(ByteView)>& add) {
+Payload coded_payload(std::span<const NamedArray> arrays, ThreadPool& threads) {
+  return [arrays, &threads](const std::function<void(ByteView)>& add) {
     std::vector<Index> table{0};
     for (const auto& [name, view] : arrays) {
       const ByteView profile = bytes_of(stored_profile(view));
       add(profile);
       table.back() += std::ssize(profile);
     }
-    BrickCoder coder;
-    for (const auto& [name, view] : arrays) {
-      const Bricks bricks(view.box());
-      for (Index number = 0; number < bricks.count(); ++number) {
-        const ByteView code = bytes_of(coder.encode(view.fluctuation, bricks[number]));
-        add(code);
-        table.push_back(table.back() + std::ssize(code));
+    std::vector<BrickCoder> coders(std::min(threads.size(), kMostCoders));
+    std::vector<ByteView> codes(coders.size());
+    for (const NamedArray& array : arrays) {
+      const Bricks bricks(array.view.box());
+      for (Index first = 0; first < bricks.count(); first += std::ssize(coders)) {
+        const Index count = std::min(std::ssize(coders), bricks.count() - first);
+        threads.for_each(count, [&](Index n, int) {
+          codes[n] = bytes_of(coders[n].encode(array.view.fluctuation, bricks[first + n]));
+        });
+        for (const ByteView code : std::span(codes).first(count)) {
+          add(code);
+          table.push_back(table.back() + std::ssize(code));
+        }
       }
     }
     table.push_back(kCodeFormat);
@@ -71,16 +80,17 @@ void BrickReader::read(Gather& gather, const ShardRecord& shard, Index piece, co
   thread_local BrickCoder coder;
   thread_local std::vector<Word> fetched;
 
-  const auto& [array, box, form] = shard.pieces.kept()[piece];
+  const Piece& stored = shard.pieces.kept()[piece];
+  const bool is_float = stored.form.is_float;
   const CodedLayout layout(shard.pieces.kept());
   const Index* const offsets = &table_of(gather, shard, layout)[layout.bricks[piece]];
-  const Bricks bricks(box);
+  const Bricks bricks(stored.box);
   const Begun at_hand = take_begun(shard.rank, piece);
   Begun begun{shard.rank, piece};
   const auto words_to_fetch = [&](Index number) {
     if (at_hand.codes.contains(number)) return Index{0};
     const Index words = (offsets[number + 1] - offsets[number]) / kWordBytes;
-    if (words > BrickCoder::most_words(bricks[number], form.is_float))
+    if (words > BrickCoder::most_words(bricks[number], is_float))
       throw WrongBits("the table of a coded shard");
     return words;
   };
@@ -101,10 +111,10 @@ void BrickReader::read(Gather& gather, const ShardRecord& shard, Index piece, co
     }
     gather.flush();
     for (auto number = first; const BrickCoder::Code code : codes) {
-      const AnyConstView cells = coder.decode(code, bricks[*number], form.is_float);
+      const AnyConstView cells = coder.decode(code, bricks[*number], is_float);
       take(cells);
       if (!BrickCoder::is_code_of(code, cells))
-        throw WrongBits(fmt::format("the code of \"{}\"", array));
+        throw WrongBits(fmt::format("the code of \"{}\"", stored.array));
       if (box_of(cells).y.end > part.y.end && begun.bytes < kMostBegunBytes) {
         begun.codes[*number].assign(code.begin(), code.end());
         begun.bytes += std::ssize(code) * kWordBytes;

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/thread_pool.hpp"
 #include "places/place.hpp"
 #include "saving/copy_file.hpp"
 #include "saving/gather.hpp"
@@ -31,7 +32,7 @@ struct CodedLayout {
 };
 
 // It may come out longer than the arrays.
-Payload coded_payload(std::span<const NamedArray> arrays);
+Payload coded_payload(std::span<const NamedArray> arrays, ThreadPool& threads);
 
 // Decodes parts of the shards of one dataset. For one thread.
 class BrickReader {

@@ -1,4 +1,6 @@
-// write_shard and shard_upload.hpp: from arrays to a shard.
+// Also the write_shard of keeper.hpp, and shard_upload.hpp.
+#include "saving/shard_writer.hpp"
+
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -9,7 +11,6 @@
 #include "base/wrong_bits.hpp"
 #include "saving/coded_shard.hpp"
 #include "saving/copy_file.hpp"
-#include "saving/keeper.hpp"
 #include "saving/shard_upload.hpp"
 #include "saving/storage_link.hpp"
 
@@ -185,15 +186,21 @@ class ShardFile {
 
 }  // namespace
 
-// Records are joined by their plain sizes, and no shard takes less than a chunk.
 ShardRecord write_shard(const Path& folder, const ShardId& id, std::span<const NamedArray> arrays,
                         std::optional<std::uint64_t> expected) {
+  ThreadPool alone(1);
+  return write_shard(folder, id, arrays, expected, alone);
+}
+
+// Records are joined by their plain sizes, and no shard takes less than a chunk.
+ShardRecord write_shard(const Path& folder, const ShardId& id, std::span<const NamedArray> arrays,
+                        std::optional<std::uint64_t> expected, ThreadPool& threads) {
   ShardRecord record = describe(id.rank, arrays);
   const Index most_bytes = record.bytes;
   const bool may_code = id.dataset.kind == DatasetKind::save && most_bytes > kPayloadBytes;
   ShardFile file(folder, id, may_code ? expected_coded_bytes(record) : most_bytes,
                  WriteClass::save);
-  if (may_code && file.write(coded_payload(arrays), most_bytes - 1, record)) {
+  if (may_code && file.write(coded_payload(arrays, threads), most_bytes - 1, record)) {
     if (record.checksum == expected.value_or(record.checksum)) return file.keep(record, expected);
     // Unless this machine has coded it wrongly, it may be of a release that coded no shards.
     file.verify_code_of(record);

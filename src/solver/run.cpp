@@ -9,7 +9,7 @@
 #include "base/wrong_bits.hpp"
 #include "case/snapshot_times.hpp"
 #include "grid/view_sums.hpp"
-#include "saving/keeper.hpp"
+#include "saving/shard_writer.hpp"
 #include "solver/beginning_reader.hpp"
 #include "solver/new_realisation.hpp"
 #include "solver/stored_start.hpp"
@@ -435,8 +435,8 @@ std::optional<WrittenShard> Run::write(DatasetKind kind, std::span<const NamedAr
       std::tie(dataset, expected) = std::tie(lost.dataset, lost.checksum);
   for (;;) {
     try {
-      ShardRecord record =
-          write_shard(launch_.storage_folder, {dataset, team_.rank()}, arrays, expected);
+      ShardRecord record = write_shard(launch_.storage_folder, {dataset, team_.rank()}, arrays,
+                                       expected, team_.threads);
       status().save_error.clear();
       status().save_error_step = {};
       return WrittenShard{dataset, std::move(record)};

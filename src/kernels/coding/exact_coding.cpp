@@ -60,7 +60,7 @@ HWY_INLINE Words all(Word word) { return hn::Set(kTag, word); }
 
 // A prediction is under 2^31, so it needs none of the steps by which ConvertTo clamps it.
 HWY_INLINE Words whole_part(hn::Vec<decltype(kFloats)> values) {
-#if HWY_TARGET == HWY_SCALAR
+#if HWY_TARGET == HWY_SCALAR || HWY_TARGET == HWY_EMU128
   return hn::BitCast(kTag, hn::ConvertTo(kSigned, values));
 #else
   using Integers = std::int32_t __attribute__((vector_size(sizeof values.raw)));
@@ -296,6 +296,7 @@ class BrickKernels {
       const Real* __restrict const line = cells.line(j, k);
       for (Index n = 0; n < count; n += kVectorValues<Real>)
         __builtin_prefetch(line + ahead + n, 0, 2);
+      __builtin_prefetch(line + ahead + count - 1, 0, 2);
       if constexpr (kWords == 1) {
         std::memcpy(uppers, line, count * sizeof(Word));
       } else {

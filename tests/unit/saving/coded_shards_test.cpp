@@ -17,9 +17,11 @@ using testing::HasSubstr;
 const Box kBlock{{3, 22}, {5, 175}, {2, 133}};
 const ShardId kShard{kSave, Rank(0)};
 
-Bytes collected(const Payload& payload) {
+Bytes coded(std::span<const NamedArray> arrays, int threads = 1) {
+  ThreadPool pool(threads);
   Bytes bytes;
-  payload([&](ByteView run) { bytes.insert(bytes.end(), run.begin(), run.end()); });
+  coded_payload(arrays,
+                pool)([&](ByteView run) { bytes.insert(bytes.end(), run.begin(), run.end()); });
   return bytes;
 }
 
@@ -44,10 +46,17 @@ TEST(CodedShards, AnyBoxOfEachFormIsReadAsItWasSavedWithoutItsOwner) {
   }
 }
 
+TEST(CodedShards, TheBytesAreThoseOfFormatOneOnAnyThreads) {
+  const SplitArray u = known_parts("u", kBlock, {true, true}), w = known_parts("w", kBlock, {});
+  const std::array<NamedArray, 3> arrays{{{"u", u.view()}, {"none", View()}, {"w", w.view()}}};
+  for (const int threads : {1, 2, 5, 9})
+    EXPECT_EQ(checksum(coded(arrays, threads)), 3313892088734157407U);
+}
+
 TEST(CodedShards, ABoxNeedsOnlyItsOwnBricksAndPlanesInTurnFetchEachOnce) {
   const KnownArray u("u", kBlock);
   const std::array arrays{u.named()};
-  const Bytes payload = collected(coded_payload(arrays));
+  const Bytes payload = coded(arrays);
   const ShardRecord shard{Rank(0), std::vector{Piece::of(arrays[0])}, std::ssize(payload)};
   Index fetched = 0;
   const auto fetch = [&](std::span<const Index> numbers, const auto& use) {
@@ -103,7 +112,7 @@ TEST(CodedShards, OneThatWasCodedWronglyIsNeitherProtectedNorRead) {
   const Box box{{0, 12}, {0, 30}, {0, 50}};
   const KnownArray u("u", box);
   const std::array arrays{u.named()};
-  const Bytes sound = collected(coded_payload(arrays));
+  const Bytes sound = coded(arrays);
   const Index size = std::ssize(sound);
   for (const Index place : {Index{0}, Index{4}, size / 4, size * 7 / 8, size - 32, size - 24}) {
     Bytes payload = sound;
@@ -151,11 +160,11 @@ TEST(CodedShards, ALostShardIsMadeAgainCodedOrPlainAsItWas) {
   const TemporaryFolder folder;
   const KnownArray u("u", {{0, 12}, {0, 30}, {0, 50}});
   const std::array arrays{u.named()};
-  const ShardRecord coded = write_shard(folder.path(), kShard, arrays);
+  const ShardRecord first = write_shard(folder.path(), kShard, arrays);
   const ShardRecord plain = write_plain_shard(folder.path(), kShard, arrays);
-  EXPECT_TRUE(is_coded(coded));
+  EXPECT_TRUE(is_coded(first));
   EXPECT_FALSE(is_coded(plain));
-  EXPECT_EQ(write_shard(folder.path(), kShard, arrays, coded.checksum), coded);
+  EXPECT_EQ(write_shard(folder.path(), kShard, arrays, first.checksum), first);
   EXPECT_EQ(write_shard(folder.path(), kShard, arrays, plain.checksum), plain);
   EXPECT_THROW(write_shard(folder.path(), kShard, arrays, plain.checksum + 1), OtherContents);
   EXPECT_FALSE(may_exist(unsynced_path(folder.path(), Copy::whole(kSave, plain))));
