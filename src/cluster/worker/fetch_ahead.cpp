@@ -4,9 +4,15 @@
 
 namespace millrace::inline worker {
 
+// An older copy may have been deleted as a leftover.
+bool FetchAhead::is_fresh() const {
+  constexpr double kFreshSeconds = 10;
+  return latest_ && monotonic_seconds() - latest_->began < kFreshSeconds;
+}
+
 void FetchAhead::start(const ProtectTask& task) {
   const ShardId shard{task.dataset, task.record.rank};
-  if (latest_ && latest_->shard == shard) return;
+  if (is_fresh() && latest_->shard == shard) return;
   latest_ = std::make_shared<Fetch>(Fetch{shard, task.record.placement.owner});
   spdlog::info("fetching the shard of rank {} of {}, in case its worker is lost", shard.rank,
                shard.dataset.text());
@@ -19,9 +25,11 @@ void FetchAhead::start(const ProtectTask& task) {
 }
 
 void FetchAhead::offer_to(Assignment& assignment) const {
-  if (!latest_ || !latest_->is_complete || !assignment.save) return;
+  if (!is_fresh() || !latest_->is_complete || !assignment.save) return;
   for (ShardRecord& shard : assignment.save->shards) {
-    if (ShardId{assignment.save->id, shard.rank} != latest_->shard) continue;
+    if (ShardId{assignment.save->id, shard.rank} != latest_->shard ||
+        assignment.directory.contains(shard.placement.owner))
+      continue;
     shard.placement.owner = latest_->here;
     spdlog::info("rank {} begins from the shard that was fetched ahead", assignment.rank);
   }

@@ -12,18 +12,21 @@ class FetchAhead {
  public:
   explicit FetchAhead(const WorkerParts& parts) : parts_(parts) {}
 
-  // Does nothing if that is the task which it last started.
+  // Does nothing if it has just started that task.
   void start(const ProtectTask& task);
-  // Names the copy as that shard's own in the assignment, if it is complete. Should it be damaged
-  // or gone by then, the solver reads the fragments, as it would have.
+  // Puts a fresh and complete copy in the place of an owner that the assignment has no address for.
+  // Should it be damaged, the solver reads the fragments, as it would have.
   void offer_to(Assignment& assignment) const;
 
  private:
   struct Fetch {
     ShardId shard;
     NodeName here;
+    double began = monotonic_seconds();
     bool is_complete = false;
   };
+
+  bool is_fresh() const;
 
   WorkerParts parts_;
   std::shared_ptr<Fetch> latest_;
