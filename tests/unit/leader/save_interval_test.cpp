@@ -116,12 +116,14 @@ TEST(SaveInterval, ItOutlastsATakeoverOfTheFirstRankAndAChangeOfLeader) {
   EXPECT_TRUE(run.directive(1).hurries_saves);
 }
 
-TEST(SaveInterval, AJobAdvancesThoughAMachineVanishesEveryTwentySeconds) {
-  Churning run(600);
-  run.lose_one_each(20, 3);
-  const double before = run.saved_seconds();
-  run.lose_one_each(20, 6);
-  EXPECT_GT(run.saved_seconds() - before, 10);
+TEST(SaveInterval, NoEvenGapBetweenLossesKeepsFallingJustBeforeACommit) {
+  for (const double gap : {17, 20, 23, 45, 50, 55, 60, 65}) {
+    Churning run(0);
+    run.lose_one_each(gap, 3);
+    const double before = run.saved_seconds();
+    run.lose_one_each(gap, 4);
+    EXPECT_GT(run.saved_seconds() - before, (gap < 45 ? 0.1 : 0.58) * 4 * gap) << gap;
+  }
 }
 
 TEST(SaveInterval, AMemberThatIsToldToEndHasTheSaveInFlightHurried) {
