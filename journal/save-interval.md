@@ -92,3 +92,66 @@ The interval is sqrt(2 C M), for a save that costs C seconds and a failure once 
 The first save comes after 10 to 60 s, by the size of the pencils, or 10 s after a failure. Each of a layout's first seven
 saves can at most double the interval. So one save that was held up, as by a full disk, does not leave the job unsaved
 for long.
+
+## A spell of losses
+
+On 192 machines, a job that lost one each minute kept a fifth of its rate. It saved once in each attempt, after 10 s. The cluster's count holds
+all the calm time of the last days, so it took about a day to notice. The rule was also in rank 0, which learned a save's cost from its own second
+save, and forgot all in a takeover. Now rank 0 reports each timing at once, and the leader stores it and sends the interval.
+
+### The time between failures
+
+The job keeps the seconds of stepping between its last nine failures. The last one, two and more are each a sample, and the worst holds.
+After one failure that gives 40 s and twice the time since. So a lone failure costs some tens of extra saves in the hours that follow, by calculation.
+
+| Wrong guess | What happened |
+| --- | --- |
+| The samples relax by themselves | In the leader's simulation, 50 minutes after eight losses a job still saved every 52 s. A sample is now dropped once the calm has lasted six of its gaps |
+| The presumed calm of 20 s needs tuning | From 10 to 30 s the model below differed by a point at most |
+| Young's interval is enough | It is for random losses. At even gaps of 60 s the third save began just too late, every time, and a real job kept 53% |
+
+### Even gaps
+
+A rolling restart gives even gaps, and so does our benchmark. These are modelled shares, for a save that costs 2.5 s and commits in 3.3, and a stop of 7.4 s.
+In brackets are those for 8, 11 and 10 s, which stand for pencils of 25 million points with smaller saves.
+
+| | Even gaps of 60 s | The worst even gap from 45 to 75 s | Random, 60 s | Random, 120 s |
+| --- | --- | --- | --- | --- |
+| Young's interval | 52% (49) | 52% (0) | 65% (46) | 76% (60) |
+| Halve the expected gap after each attempt that saved nothing (`1146a2ad`) | 52% (49) | 52% (20) | 65% (45) | 76% (60) |
+| **Fit a whole number of saves into the last gap** | 71% (59) | 65% (44) | 65% (46) | 76% (60) |
+
+The fit gains nothing where losses are random, and costs under half a point. **So a figure from even gaps is about five points above what random losses would give.**
+A cap on the interval, at two thirds of the gap less a commit, also cured gaps of 20 s, but cost large pencils up to six points.
+
+### The pace
+
+A paced save commits 10 to 20 s later, and each failure loses that much more. So saves go at full speed while a failure is expected within 20 minutes, or a member
+is stopping. Repairs keep their pace, since the next save usually makes them needless. In the runs below a save committed in 2.5 to 4 s, against 6 to 7.7 paced, or in 7 s if a holder got notice meanwhile.
+What that gained by itself was not measured.
+
+### Measured
+
+Four pencils of 96 x 512 x 90 in mixed precision, on two cores, among 12 workers with links of 100 MB/s. Each lost worker was replaced by a new one.
+The shares are of saved steps over the four minutes from the third loss, against the same run's first 45 s. Saves were not coded.
+There is one run of each, on a machine that other work had overloaded: a step took 0.47 s in the first two columns, and 0.63 s in the last.
+
+| A loss every | 0.5.0 | With the job's own gaps, no pacing, and [quicker noticing](silent-losses.md) | And the fit |
+| --- | --- | --- | --- |
+| 60 s, with notice and silent in turn | 39% | 65% | 72% |
+| 60 s, silent | 16% | 53% | 69% |
+| 20 s, silent, for two minutes | None, and the save became unreadable | 18% | 15% |
+
+At 20 s only every other attempt saves. Random gaps, larger pencils and separate machines were not run.
+
+### Not built
+
+- **A move in under a second.** It stops the job for 1.3 s, of which 1.0 is 88 MB on the link. Only fewer bytes would shorten it.
+- **Spares sized by their gain and by the rate of losses, with known speeds.** The gain can be measured only on separate machines.
+- **An earlier first save, to forestall repairs.** Those of the old save begin 22 s after a silent loss, often just before the next save replaces it.
+
+## The last hour in `status`
+
+The leader counts each second of a job that has workers or has lost them. From the last new row before a failure to the first after it is a *loss*, which thus
+includes the steps done again and any saves among them. *Saves* are rank 0's timings. *Computing* is the new steps times the median machine's busy time, and
+*waiting* is the rest. The count is stored with each save, so a new leader lacks the minutes since the last.
