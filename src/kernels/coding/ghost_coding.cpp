@@ -14,6 +14,7 @@
 #include <hwy/highway.h>
 
 #include "kernels/coding/bit_streams-inl.hpp"
+#include "kernels/coding/ghost_moves-inl.hpp"
 #include "kernels/coding/running_difference-inl.hpp"
 #include "kernels/fused-inl.hpp"
 
@@ -29,13 +30,22 @@ class PlaneCoder {
   using Fields = typename Coder::Fields;
 
   static HWY_FLATTEN void encode(Coder& coder, Fields fields, Index j, const Spacing& below) {
-    for (const GhostLine& line : coder.plan.lines) gather(coder, line, fields[line.field], j);
+    GhostMoves<Real> moves(coder.values.data(), j);
+    const auto largest = [&](int field) { return &coder.largest[field * kVectorValues<Real>]; };
+    for (int field = 0; const Rounding& rounding : coder.plan.roundings)
+      hn::Store(all(rounding.usual_size * (1 - Limits::epsilon())), kTag, largest(field++));
+    for_each_move(coder.plan, [&](const auto& cells) HWY_ATTR {
+      Sizes most = sizes_of(at(largest(cells.field)));
+      moves.gather(cells, fields[cells.field],
+                   [&](Reals values) HWY_ATTR { most = hn::Max(most, sizes_of(values)); });
+      hn::Store(hn::BitCast(kTag, most), kTag, largest(cells.field));
+    });
     for (int field = 0; field < std::ssize(coder.quanta); ++field) {
-      const Exponent exponent = choose_exponent(coder, field);
+      const Exponent exponent = choose_exponent(coder, field, sizes_of(at(largest(field))));
       std::memcpy(coder.streams.next_byte, &exponent, sizeof exponent);
       read_quantum(coder, field);
     }
-    code_lines<true>(coder, below, coder.plan.lines, coder.misses.data(), [](const GhostLine&) {});
+    code_lines<true>(coder, below, coder.plan.lines, coder.misses.data());
     std::fill_n(&coder.misses[coder.plan.cells], kLanes, 0);
     BitCursor(coder.streams).write_plane(coder.misses.data());
   }
@@ -43,9 +53,10 @@ class PlaneCoder {
   static HWY_FLATTEN void decode(Coder& coder, Fields fields, Index j, const Spacing& below) {
     for (int field = 0; field < std::ssize(coder.quanta); ++field) read_quantum(coder, field);
     BitCursor(coder.streams).read_plane(coder.misses.data());
-    code_lines<false>(coder, below, coder.plan.lines, coder.misses.data(),
-                      [&](const GhostLine& line)
-                          HWY_ATTR { scatter(coder, line, fields[line.field], j); });
+    code_lines<false>(coder, below, coder.plan.lines, coder.misses.data());
+    GhostMoves<Real> moves(coder.values.data(), j);
+    for_each_move(coder.plan,
+                  [&](const auto& cells) HWY_ATTR { moves.scatter(cells, fields[cells.field]); });
   }
 
  private:
@@ -56,6 +67,7 @@ class PlaneCoder {
   using WordTag = hn::RebindToUnsigned<Tag>;
   using Reals = hn::Vec<Tag>;
   using Words = hn::Vec<WordTag>;
+  using Sizes = hn::Vec<hn::RebindToSigned<Tag>>;
   static constexpr Tag kTag{};
   static constexpr WordTag kWordTag{};
   static constexpr Index kLanes = hn::MaxLanes(kTag);
@@ -66,71 +78,29 @@ class PlaneCoder {
   static HWY_INLINE Reals all(double value) { return hn::Set(kTag, static_cast<Real>(value)); }
   static HWY_INLINE Reals at(const Real* first) { return hn::LoadU(kTag, first); }
 
-  static HWY_INLINE void gather(Coder& coder, const GhostLine& line, const BasicView<Real>& field,
-                                Index j) {
-    const Real* __restrict cells = &field(j, line.z.begin, line.x.begin);
-    Real* __restrict values = coder.values.data() + line.place;
-    const Index rows = line.z.size();
-    const Index stride = field.stride_z;
-    hn::Store(hn::Zero(kTag), kTag, values + ((line.count() - 1) & -kLanes));
-    if (rows == 1 && line.x.size() >= kLanes) return copy(cells, line.x.size(), values);
-    for (Index i = line.x.size(); i > 0; --i, ++cells, values += rows) {
-#pragma GCC unroll 4
-      for (Index k = 0; k < rows; ++k) values[k] = cells[k * stride];
-    }
+  // As integers, sizes keep their order, and what is not finite comes last.
+  static HWY_INLINE Sizes sizes_of(Reals values) {
+    return hn::BitCast(hn::RebindToSigned<Tag>(), hn::Abs(values));
   }
 
-  // Ghosts are cold when they arrive, so those of the next plane are fetched meanwhile.
-  static HWY_INLINE void scatter(const Coder& coder, const GhostLine& line,
-                                 const BasicView<Real>& field, Index j) {
-    Real* __restrict cells = &field(j, line.z.begin, line.x.begin);
-    const Real* __restrict values = coder.values.data() + line.place;
-    const Index rows = line.z.size();
-    const Index stride = field.stride_z;
-    const Index up = field.stride_y;
-    if (rows == 1 && line.x.size() >= kLanes) {
-      for (Index i = 0; i < line.x.size(); i += kVectorValues<Real>)
-        __builtin_prefetch(cells + up + i, 1, 2);
-      return copy(values, line.x.size(), cells);
-    }
-    for (Index i = line.x.size(); i > 0; --i, ++cells, values += rows) {
-#pragma GCC unroll 4
-      for (Index k = 0; k < rows; ++k) {
-        __builtin_prefetch(cells + up + k * stride, 1, 2);
-        cells[k * stride] = values[k];
-      }
-    }
-  }
-
-  // At least a vector.
-  static HWY_INLINE void copy(const Real* from, Index count, Real* to) {
-    for (Index n = 0; n < count; n += kLanes) {
-      const Index first = std::min(n, count - kLanes);
-      hn::StoreU(at(from + first), kTag, to + first);
-    }
+  static HWY_INLINE void for_each_move(const GhostPlan& plan, const auto& move) {
+    for (const GhostSlab& slab : plan.slabs) move(slab);
+    for (const GhostLine& line : plan.lines)
+      if (!line.is_in_slab) move(line);
   }
 
   // Of the field's quantum.
-  static HWY_INLINE Exponent choose_exponent(Coder& coder, int field) {
-    const Rounding& rounding = coder.plan.roundings[field];
-    const auto for_each_vector = [&](const auto& visit) HWY_ATTR {
-      for (const GhostLine& line : coder.plan.lines)
-        if (line.field == field)
-          for (Index n = 0; n < line.count(); n += kLanes) visit(&coder.values[line.place + n]);
-    };
-    // As integers, sizes keep their order, and what is not finite comes last.
-    const hn::RebindToSigned<Tag> tag;
-    auto largest = hn::BitCast(tag, all(rounding.usual_size * (1 - Limits::epsilon())));
-    for_each_vector([&](const Real* values) HWY_ATTR {
-      largest = hn::Max(largest, hn::BitCast(tag, hn::Abs(at(values))));
-    });
-    const auto biased = hn::GetLane(hn::MaxOfLanes(tag, largest)) >> (Limits::digits - 1);
+  static HWY_INLINE Exponent choose_exponent(Coder& coder, int field, Sizes largest) {
+    const auto biased =
+        hn::GetLane(hn::MaxOfLanes(hn::DFromV<Sizes>(), largest)) >> (Limits::digits - 1);
     int scale = static_cast<int>(biased) + Limits::min_exponent - 1;
     if (scale > Limits::max_exponent - kHeadroomBits) {
-      for_each_vector([](Real* values) HWY_ATTR { hn::Store(hn::Zero(kTag), kTag, values); });
+      for (const GhostLine& line : coder.plan.lines)
+        if (line.field == field) std::fill_n(&coder.values[line.place], line.count(), Real{0});
       scale = 0;
     }
-    return static_cast<Exponent>(std::max(scale - rounding.bits, Limits::min_exponent));
+    return static_cast<Exponent>(
+        std::max(scale - coder.plan.roundings[field].bits, Limits::min_exponent));
   }
 
   static HWY_INLINE void read_quantum(Coder& coder, int field) {
@@ -146,25 +116,34 @@ class PlaneCoder {
                                << (Limits::digits - 1));
   }
 
+  // What the cells below a plane tell its predictors.
+  struct Plane {
+    Index shape;
+    double in_x, in_z;  // dy / dx and dy / dz
+  };
+
+  // A predictor serves one line, a vector at a time from its start.
+
   // v = v below - dy (du/dx + dw/dz) below.
   class ByContinuity {
    public:
-    static constexpr int kMostAlong = 0;
+    HWY_INLINE ByContinuity(Coder& coder, const GhostLine& line, const Plane& plane)
+        : v_(&coder.values_below[line.place]),
+          u_(&coder.values_below[line.u]),
+          u_ahead_(&coder.values_below[line.u_ahead]),
+          w_(&coder.values_below[line.w]),
+          w_ahead_(&coder.values_below[line.w_ahead]),
+          in_x_(all(plane.in_x)),
+          in_z_(all(plane.in_z)) {}
 
-    HWY_INLINE ByContinuity(Coder& coder, const Spacing& below)
-        : old_(coder.values_below.data()),
-          in_x_(all(below.per_dx / below.per_dy)),
-          in_z_(all(below.per_dz / below.per_dy)) {}
-
-    HWY_INLINE Reals predict(const GhostLine& line, Index n) const {
-      const Real* old = old_ + n;
-      return at(old + line.place) - (in_x_ * (at(old + line.u_ahead) - at(old + line.u)) +
-                                     in_z_ * (at(old + line.w_ahead) - at(old + line.w)));
+    HWY_INLINE Reals predict(Index n) const {
+      return at(v_ + n) - multiply_add(in_x_, at(u_ahead_ + n) - at(u_ + n),
+                                       in_z_ * (at(w_ahead_ + n) - at(w_ + n)));
     }
-    HWY_INLINE void learn(Index /*place*/, Reals /*value*/) {}
+    HWY_INLINE void learn(Reals /*value*/) {}
 
    private:
-    const Real* old_;
+    const Real *v_, *u_, *u_ahead_, *w_, *w_ahead_;
     Reals in_x_, in_z_;
   };
 
@@ -172,86 +151,92 @@ class PlaneCoder {
   template <int Number>
   class ByDifferences {
    public:
-    static constexpr int kMostAlong = std::ranges::max(kDifferences[Number].along);
-
-    HWY_INLINE ByDifferences(Coder& coder, const Spacing& below) : values_(coder.values.data()) {
-      const Index shape = std::ranges::count_if(
-          kShapeBounds, [&](double bound) { return below.per_dx > bound * below.per_dy; });
-      along_ = kDifferences[Number].along[shape];
-      const auto& weights = kWeights[shape][std::min<Index>(coder.planes_done, kOrder)];
-      Index slot = coder.planes_done % kOrder;
+    HWY_INLINE ByDifferences(Coder& coder, const GhostLine& line, const Plane& plane)
+        : nearest_(&coder.values[line.nearer[0]]),
+          next_nearest_(&coder.values[line.nearer[1]]),
+          ring_(&coder.history[line.place * kHighestOrder]),
+          oldest_(static_cast<unsigned>(coder.planes_done) % kOrder),
+          of_nearest_(all(line.nearer_weights[0])),
+          of_next_nearest_(all(line.nearer_weights[1])) {
+      const auto& weights = kWeights[plane.shape][std::min<Index>(coder.planes_done, kOrder)];
 #pragma GCC unroll 8
-      for (int n = 0; n < kOrder; ++n) {
-        slot = (slot > 0 ? slot : kOrder) - 1;
-        below_[n] = &coder.history[slot * coder.plan.places];
-        weights_[n] = hn::Set(kTag, weights[n]);
-      }
+      for (int slot = 0; slot < kOrder; ++slot)
+        weights_[slot] = hn::Set(kTag, weights[kOrder - oldest_ + slot]);
     }
 
-    int along() const { return along_; }
-    HWY_INLINE Reals predict(const GhostLine& line, Index n) {
-      from_nearer_ = multiply_add(all(line.nearer_weights[0]), at(values_ + line.nearer[0] + n),
-                                  all(line.nearer_weights[1]) * at(values_ + line.nearer[1] + n));
-      const Index place = line.place + n;
-      Reals rest = weights_[0] * at(below_[0] + place);
+    HWY_INLINE Reals predict(Index n) {
+      Reals sum = from_nearer_ =
+          multiply_add(of_nearest_, at(nearest_ + n), of_next_nearest_ * at(next_nearest_ + n));
 #pragma GCC unroll 8
-      for (int m = 1; m < kOrder; ++m)
-        rest = multiply_add(weights_[m], at(below_[m] + place), rest);
-      return rest + from_nearer_;
+      for (int slot = 0; slot < kOrder; ++slot)
+        sum = multiply_add(weights_[slot], at(ring_ + slot * kLanes), sum);
+      return sum;
     }
-    HWY_INLINE void learn(Index place, Reals value) {
-      hn::Store(value - from_nearer_, kTag, below_[kOrder - 1] + place);
+    HWY_INLINE void learn(Reals value) {
+      hn::Store(value - from_nearer_, kTag, ring_ + oldest_ * kLanes);
+      ring_ += kOrder * kLanes;
     }
 
    private:
     static constexpr int kOrder = kDifferences[Number].in_y;
-    // The terms of 1 - (1 - fade B)^order. A message's first planes take the lower orders.
+    // The terms of 1 - (1 - fade B)^order, from the oldest plane's, and twice over so that they can
+    // turn with the ring. A message's first planes take the lower orders.
     static constexpr auto kWeights = [] {
-      std::array<std::array<std::array<Real, kOrder>, kOrder + 1>, kShapes> weights{};
+      std::array<std::array<std::array<Real, 2 * kOrder>, kOrder + 1>, kShapes> weights{};
       for (std::size_t shape = 0; shape < kShapes; ++shape)
         for (int order = 0; order <= kOrder; ++order) {
           double term = -1;
           for (int n = 0; n < order; ++n) {
             term *= -kDifferences[Number].fade[shape] * (order - n) / (n + 1);
-            weights[shape][order][n] = static_cast<Real>(term);
+            for (const int end : {kOrder, 2 * kOrder})
+              weights[shape][order][end - 1 - n] = static_cast<Real>(term);
           }
         }
       return weights;
     }();
 
-    const Real* values_;
-    int along_;
-    std::array<Real*, kOrder> below_;  // the nearest first
-    std::array<Reals, kOrder> weights_;
-    Reals from_nearer_;
+    const Real *nearest_, *next_nearest_;
+    Real* ring_;
+    Index oldest_;
+    Reals of_nearest_, of_next_nearest_, from_nearer_;
+    Reals weights_[kOrder];
   };
 
-  // Those with this predictor, and then the later ones.
-  template <bool Encodes, int Number = 0, class Done>
+  template <bool Encodes>
   static HWY_INLINE void code_lines(Coder& coder, const Spacing& below,
-                                    std::span<const GhostLine> lines, Word* misses,
-                                    const Done& done) {
-    if (!lines.empty() && lines.front().predictor == Number) {
-      std::conditional_t<Number == kByContinuity, ByContinuity, ByDifferences<Number>> predictor(
-          coder, below);
-      for (; !lines.empty() && lines.front().predictor == Number; lines = lines.subspan(1)) {
-        code_line<Encodes>(coder, predictor, lines.front(), misses);
-        done(lines.front());
-        misses += lines.front().count();
-      }
+                                    std::span<const GhostLine> lines, Word* misses) {
+    const Plane plane{
+        std::ranges::count_if(kShapeBounds,
+                              [&](double bound) { return below.per_dx > bound * below.per_dy; }),
+        below.per_dx / below.per_dy, below.per_dz / below.per_dy};
+    static constexpr auto kLoops =
+        loops_of<Encodes>(std::make_integer_sequence<int, kByContinuity>());
+    for (const GhostLine& line : lines) {
+      kLoops[line.predictor][plane.shape](coder, line, plane, misses);
+      misses += line.count();
     }
-    if constexpr (Number < kByContinuity)
-      code_lines<Encodes, Number + 1>(coder, below, lines, misses, done);
   }
 
-  // Either way it leaves the rounded values in place. `line` is a copy, which no store can change.
-  // Each order along the line has a loop of its own, whose vectors then fit in the registers.
-  template <bool Encodes, int Along = 0, class Predictor>
-  static HWY_INLINE void code_line(Coder& coder, Predictor& predictor, const GhostLine line,
-                                   Word* misses) {
-    if constexpr (Along < Predictor::kMostAlong)
-      if (Along < predictor.along())
-        return code_line<Encodes, Along + 1>(coder, predictor, line, misses);
+  // By predictor and shape.
+  template <bool Encodes, int... Number>
+  static constexpr auto loops_of(std::integer_sequence<int, Number...> /*numbers*/) {
+    constexpr auto kEachShape = std::make_index_sequence<kShapes>();
+    const auto by_differences = []<int N, std::size_t... Shape>(std::integral_constant<int, N>,
+                                                                std::index_sequence<Shape...>) {
+      return std::array{&code_line<Encodes, ByDifferences<N>, kDifferences[N].along[Shape]>...};
+    };
+    std::array<decltype(&code_line<Encodes, ByContinuity, 0>), kShapes> by_continuity{};
+    by_continuity.fill(&code_line<Encodes, ByContinuity, 0>);
+    return std::array{by_differences(std::integral_constant<int, Number>(), kEachShape)...,
+                      by_continuity};
+  }
+
+  // Either way it leaves the rounded values in place. Each order along the line has a function of
+  // its own, whose vectors then stay in the registers.
+  template <bool Encodes, class Predictor, int Along>
+  static HWY_FLATTEN void code_line(Coder& coder, const GhostLine& line, const Plane& plane,
+                                    Word* misses) {
+    Predictor predictor(coder, line, plane);
     const auto coarseness = static_cast<Real>(line.coarseness);
     const Reals quantum = all(coder.quanta[line.field] * coarseness);
     const Reals scale = all(coder.scales[line.field] / coarseness);
@@ -259,16 +244,17 @@ class PlaneCoder {
     const auto nearest = [&](Reals value) HWY_ATTR {
       return hn::BitCast(kWordTag, multiply_add(value, scale, rounder));
     };
-    RunningDifference<WordTag> differences[std::max(Along, 1)];
+    RunningDifference<WordTag> first, second, third;
+    static_assert(Along <= 3);
     const auto along_line = [&](Words miss) HWY_ATTR {
-#pragma GCC unroll 4
-      for (int order = 0; order < Along; ++order)
-        miss = Encodes ? differences[order].of(miss) : differences[order].undo(miss);
+      if (Along > 0) miss = Encodes ? first.of(miss) : first.undo(miss);
+      if (Along > 1) miss = Encodes ? second.of(miss) : second.undo(miss);
+      if (Along > 2) miss = Encodes ? third.of(miss) : third.undo(miss);
       return miss;
     };
     Real* const values = &coder.values[line.place];
     for (Index n = 0, count = line.count(); n < count; n += kLanes) {
-      const Words predicted = nearest(predictor.predict(line, n));
+      const Words predicted = nearest(predictor.predict(n));
       Words multiple;
       if constexpr (Encodes) {
         multiple = nearest(at(values + n));
@@ -278,7 +264,7 @@ class PlaneCoder {
       }
       const Reals value = (hn::BitCast(kTag, multiple) - rounder) * quantum;
       hn::Store(value, kTag, values + n);
-      predictor.learn(line.place + n, value);
+      predictor.learn(value);
     }
   }
 };
@@ -311,7 +297,8 @@ GhostCoder<Real>::GhostCoder(const GhostPlan& given)
     : plan(given),
       values(plan.places + kVectorValues<Real>),
       values_below(plan.places + kVectorValues<Real>),
-      history(std::ranges::max(kDifferences, {}, &Differences::in_y).in_y * plan.places),
+      history(kHighestOrder * plan.places),
+      largest(std::ssize(plan.roundings) * kVectorValues<Real>),
       quanta(plan.roundings.size()),
       scales(plan.roundings.size()) {
   streams.widths.resize(streams.groups_for(plan.cells));

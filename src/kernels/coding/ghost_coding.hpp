@@ -29,7 +29,8 @@ struct GhostCoder {
   void begin(std::span<std::uint8_t> code, Index planes);
 
   // `below` has the lengths of the cells in plane j - 1. If a field's values in a plane are not all
-  // finite, or are within 2^16 of overflowing, they arrive as zeros.
+  // finite, or are within 2^16 of overflowing, they arrive as zeros. It may read up to three cells
+  // past the end of a row.
   void encode(Fields fields, Index j, const Spacing& below);
   void decode(Fields fields, Index j, const Spacing& below);
   // Of the code so far.
@@ -37,7 +38,8 @@ struct GhostCoder {
 
   const GhostPlan& plan;
   BufferOf<Real> values, values_below;  // as rounded, by place
-  BufferOf<Real> history;            // by place, for a ring of planes: what the nearer layers left
+  BufferOf<Real> history;  // for each vector, a ring of planes: what nearer layers left
+  BufferOf<Real> largest;  // a vector for each field: the sizes in the plane that is being encoded
   std::vector<Word> misses;          // of each cell, without gaps
   std::vector<Real> quanta, scales;  // for each field: its quantum, and the reciprocal
   Index planes_done = 0;

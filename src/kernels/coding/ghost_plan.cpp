@@ -19,7 +19,7 @@ constexpr std::array<std::array<double, 2>, 3> kNearerWeights{{{0, 0}, {0.96, 0}
 void add_line(GhostPlan& plan, std::vector<GhostLine>& lines, GhostLine line, Index vector_values) {
   if (line.count() == 0) return;
   line.place = plan.places;
-  plan.places += round_up(line.count(), vector_values);
+  plan.places += round_up(line.count() + 1, vector_values);  // a slab may have one more row
   plan.cells += line.count();
   lines.push_back(line);
 }
@@ -102,6 +102,17 @@ class FacePlanner {
   std::vector<GhostLine> lines_;
 };
 
+std::vector<GhostSlab> slabs_of(std::span<const Box> boxes, std::span<GhostLine> lines) {
+  std::vector<GhostSlab> slabs;
+  for (const Box& box : boxes) slabs.push_back({static_cast<int>(slabs.size()), box.z, box.x});
+  for (GhostLine& line : lines) {
+    GhostSlab& slab = slabs[line.field];
+    line.is_in_slab = line.z.size() > 1;
+    if (line.is_in_slab) slab.places.at(line.x.begin - slab.x.begin) = line.place;
+  }
+  return slabs;
+}
+
 }  // namespace
 
 GhostPlan::GhostPlan(std::span<const Box> boxes, Side side, std::span<const Rounding> given,
@@ -111,7 +122,9 @@ GhostPlan::GhostPlan(std::span<const Box> boxes, Side side, std::span<const Roun
     places = std::max({places, box.z.size(), box.x.size(), kMostInPatch});
   places = round_up(places, vector_values);
   if (side.x == 0 || side.z == 0) {
-    lines = FacePlanner(*this, boxes, side, vector_values).plan_lines();
+    std::vector<GhostLine> of_face = FacePlanner(*this, boxes, side, vector_values).plan_lines();
+    if (side.z == 0 && boxes[kU].z.size() >= vector_values) slabs = slabs_of(boxes, of_face);
+    lines = std::move(of_face);
     return;
   }
   std::vector<GhostLine> patches;

@@ -2,6 +2,7 @@
 // the cells are coded.
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "base/table.hpp"
@@ -44,6 +45,7 @@ inline constexpr std::array kDifferences{
     Differences{4, {0.85, 0.8, 0.7, 0.7, 0.55, 0.5}, {0, 1, 1, 1, 2, 2}, 14},
     Differences{3, {0.9, 0.9, 0.8, 0.7, 0.65, 0.6}, {0, 0, 0, 1, 1, 1}, 11},
     Differences{2, {0.9, 0.9, 0.9, 0.75, 0.7, 0.6}, {0, 0, 0, 1, 1, 1}, 0}};
+inline constexpr int kHighestOrder = std::ranges::max(kDifferences, {}, &Differences::in_y).in_y;
 // In place of an index into those, for a line of v that follows from the plane below.
 inline constexpr int kByContinuity = kDifferences.size();
 
@@ -57,6 +59,7 @@ struct GhostLine {
   Index place = 0;
   double coarseness = 1;  // its quantum over its field's
   int predictor = 0;
+  bool is_in_slab = false;
 
   // Differences are taken of what the two layers nearer the cut, with these weights, leave.
   std::array<Index, 2> nearer{};
@@ -64,6 +67,16 @@ struct GhostLine {
 
   // For continuity, the places of the other faces of its first cell.
   Index u = 0, u_ahead = 0, w = 0, w_ahead = 0;
+};
+
+// The layers of one field on a face across x, which are moved together since they share their cache
+// lines. Rows that a layer's line lacks are in a patch, and are moved again with that.
+struct GhostSlab {
+  static constexpr Index kMostLayers = 4;
+
+  int field = 0;
+  Range z, x;
+  std::array<Index, kMostLayers> places{};  // by x
 };
 
 // Each line's place is on a vector boundary, and place 0 begins a line of zeros.
@@ -74,6 +87,7 @@ struct GhostPlan {
 
   Table<Rounding> roundings;
   Table<GhostLine> lines;  // by predictor, as the coder needs, and then by layer
+  Table<GhostSlab> slabs;
   Index places = 0;
   Index cells = 0;
 };

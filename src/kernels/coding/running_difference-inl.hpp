@@ -28,6 +28,23 @@ class RunningDifference {
 
   HWY_INLINE RunningDifference() : carried_(hn::Zero(kTag)) {}
 
+#if HWY_TARGET == HWY_AVX2
+  // These need no table or mask, for which there are no registers to spare.
+  HWY_INLINE Words of(Words numbers) {
+    const Words middle = hn::ConcatLowerUpper(kTag, numbers, carried_);
+    carried_ = numbers;
+    return numbers - hn::CombineShiftRightLanes<kLanes / 2 - 1>(kTag, numbers, middle);
+  }
+
+  HWY_INLINE Words undo(Words sums) {
+    sums = sums + hn::ShiftLeftLanes<1>(kTag, sums);
+    if constexpr (kLanes > 4) sums = sums + hn::ShiftLeftLanes<2>(kTag, sums);
+    sums = sums + hn::ConcatLowerLower(kTag, hn::Broadcast<kLanes / 2 - 1>(sums), hn::Zero(kTag));
+    const Words numbers = sums + carried_, last = hn::Broadcast<kLanes / 2 - 1>(numbers);
+    carried_ = hn::ConcatUpperUpper(kTag, last, last);
+    return numbers;
+  }
+#else
   HWY_INLINE Words of(Words numbers) {
     const Words moved = rotated(numbers, 1);
     const Words before = hn::IfThenElse(hn::FirstN(kTag, 1), carried_, moved);
@@ -43,6 +60,7 @@ class RunningDifference {
     carried_ = carried_ + lanes(sums, hn::Set(kTag, kLanes - 1));
     return numbers;
   }
+#endif
 
  private:
   static constexpr Tag kTag{};

@@ -22,7 +22,7 @@ struct Ghosts {
                            : Range{own.end, own.end + depth + (n == axis ? 1 : 0)};
       };
       boxes[n] = {block.y, part(block.z, side.z, kW), part(block.x, side.x, kU)};
-      values[n].resize(boxes[n].size());
+      values[n].resize(boxes[n].size() + 3);  // as far as `encode` reads
     }
     for_each_cell([&](int n, Index j, Index k, Index i) {
       view(n)(j, k, i) = static_cast<Real>(value(n, j, k, i));
@@ -54,7 +54,7 @@ Ghosts<Real> send(Ghosts<Real> ghosts, int sender_bits = 512, int receiver_bits 
   GhostCoder<Real> sender(plan);
   GhostCoder<Real> receiver(plan);
   Ghosts<Real> arrived = ghosts;
-  for (std::vector<Real>& field : arrived.values) std::ranges::fill(field, NAN);
+  arrived.for_each_cell([&](int n, Index j, Index k, Index i) { arrived.view(n)(j, k, i) = NAN; });
   for (Index chunk = 0; chunk < chunks; ++chunk) {
     const Range y = ghosts.boxes[0].y.part(chunk, chunks);
     std::vector<std::uint8_t> code(sender.most_bytes(y.size()));
