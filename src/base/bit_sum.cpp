@@ -24,19 +24,20 @@ BitSum<Real> sum_bits(const Real* first, Index count, Index lines, Index stride)
   }
   // A line's last vector ends where the line does, and may overlap the one before.
   const auto counted_already = hn::FirstN(kTag, round_up(count, kLanes) - count);
-  LaneBitSums<hn::ScalableTag<Real>> even;
-  LaneBitSums<hn::ScalableTag<Real>> odd;
-  for (Index line = 0; line < lines; ++line) {
-    const Real* next = first + line * stride;
-    const Real* const last = next + count - kLanes;
-    for (; last - next > kLanes; next += 2 * kLanes) {
-      even.add(hn::LoadU(kTag, next));
-      odd.add(hn::LoadU(kTag, next + kLanes));
-    }
-    if (next < last) even.add(hn::LoadU(kTag, next));
-    odd.add(hn::IfThenZeroElse(counted_already, hn::LoadU(kTag, last)));
+  constexpr hn::RebindToUnsigned<decltype(kTag)> kBits;
+  const auto at = [&](const Real* values)
+                      HWY_ATTR { return hn::BitCast(kBits, hn::LoadU(kTag, values)); };
+  const Index in_fours = count / (4 * kLanes) * (4 * kLanes), last = count - kLanes;
+  LaneBitSums<hn::ScalableTag<Real>> sums;
+  for (const Real* line = first; lines > 0; --lines, line += stride) {
+    for (const Real *next = line, *end = line + in_fours; next != end; next += 4 * kLanes)
+      sums.add(hn::BitCast(
+          kTag, (at(next) + at(next + kLanes)) + (at(next + 2 * kLanes) + at(next + 3 * kLanes))));
+    if (in_fours == count) continue;
+    for (Index i = in_fours; i < last; i += kLanes) sums.add(hn::LoadU(kTag, line + i));
+    sums.add(hn::IfThenZeroElse(counted_already, hn::LoadU(kTag, line + last)));
   }
-  return even.total() + odd.total();
+  return sums.total();
 }
 
 }  // namespace millrace::inline base::summing::HWY_NAMESPACE

@@ -10,6 +10,7 @@
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
+#include "base/bit_sum-inl.hpp"
 #include "base/dispatch.hpp"
 #include "grid/box.hpp"
 #include "kernels/lanes/squares-inl.hpp"
@@ -30,36 +31,52 @@ struct Coefficients {
   Index to_sine;  // from a cosine
 };
 
-// From the transform of a + i b to twice those of a and b.
+// From the transform of a + i b to twice those of a and b. Returns the sum of their bits.
 template <class Real>
-HWY_INLINE void separate(const Direction<Real>& direction, const Real* work, Coefficients<Real> a,
-                         Coefficients<Real> b) {
+HWY_INLINE BitSum<Real> separate(const Direction<Real>& direction, const Real* work,
+                                 Coefficients<Real> a, Coefficients<Real> b) {
+  summing::HWY_NAMESPACE::LaneBitSums<hn::ScalableTag<Real>> bits;
+  const auto put = [&](Vector<Real> value, Real* to) HWY_ATTR {
+    bits.add(value);
+    store(value, to);
+  };
   for (const auto [at, opposite_at] : direction.places) {
+#pragma GCC unroll 2
     for (Index lane = 0; lane < kVectorValues<Real>; lane += kWidth<Real>) {
       const Complex<Real> z = load(work + at + lane), w = load(work + opposite_at + lane);
-      store(z.re + w.re, a.first + lane);
-      store(z.im + w.im, b.first + lane);
-      store(z.im - w.im, a.first + a.to_sine + lane);
-      store(w.re - z.re, b.first + b.to_sine + lane);
+      put(z.re + w.re, a.first + lane);
+      put(z.im + w.im, b.first + lane);
+      put(z.im - w.im, a.first + a.to_sine + lane);
+      put(w.re - z.re, b.first + b.to_sine + lane);
     }
     a.first += a.step;
     b.first += b.step;
   }
+  return bits.total();
 }
 
+// The other way. It too returns the sum of the bits of a and b.
 template <class Real>
-HWY_INLINE void combine(const Direction<Real>& direction, Coefficients<Real> a,
-                        Coefficients<Real> b, Real* work) {
+HWY_INLINE BitSum<Real> combine(const Direction<Real>& direction, Coefficients<Real> a,
+                                Coefficients<Real> b, Real* work) {
+  summing::HWY_NAMESPACE::LaneBitSums<hn::ScalableTag<Real>> bits;
+  const auto take = [&](const Real* from) HWY_ATTR {
+    const Vector<Real> value = load_real(from);
+    bits.add(value);
+    return value;
+  };
   for (const auto [at, opposite_at] : direction.places) {
+#pragma GCC unroll 2
     for (Index lane = 0; lane < kVectorValues<Real>; lane += kWidth<Real>) {
-      const Complex<Real> first{load_real(a.first + lane), load_real(a.first + a.to_sine + lane)};
-      const Complex<Real> second{load_real(b.first + lane), load_real(b.first + b.to_sine + lane)};
+      const Complex<Real> first{take(a.first + lane), take(a.first + a.to_sine + lane)};
+      const Complex<Real> second{take(b.first + lane), take(b.first + b.to_sine + lane)};
       store(plus_i(first, second), work + at + lane);
       store(Complex<Real>{first.re + second.im, second.re - first.im}, work + opposite_at + lane);
     }
     a.first += a.step;
     b.first += b.step;
   }
+  return bits.total();
 }
 
 template <class Real>
@@ -110,7 +127,7 @@ class Plane {
         next_plane_(cached_ ? next : nullptr, shape.spare_line_at(),
                     ceil_div(shape.x.cells, kPair) + shape.z_groups()) {}
 
-  void forward() {
+  BitSum<Real> forward() {
     const Index cells = shape_.x.cells, width = round_up(cells, kLanes);
     for (Index k = 0; k < shape_.z.cells && cells < width; ++k)
       for (Index lane = 0; lane < kLanes; lane += kWidth<Real>) {
@@ -122,16 +139,19 @@ class Plane {
     for (Index i = 0; i < width; i += kPair) forward_in_z(i, i + kPair <= width);
     if (shape_.folds_highest()) std::copy_n(line(shape_.z.period), width, line(1));
     std::fill_n(spare_line_, stride_, Real{0});
-    for (Index group = 0; group < shape_.z_groups(); ++group) forward_in_x(group);
+    BitSum<Real> bits = 0;
+    for (Index group = 0; group < shape_.z_groups(); ++group) bits += forward_in_x(group);
+    return bits;
   }
 
-  void inverse(const Real* x_jumps) {
+  BitSum<Real> inverse(const Real* x_jumps) {
+    BitSum<Real> bits = 0;
     const Index width = round_up(shape_.x.period, kLanes);
     for (Index group = shape_.z_groups() - 1; group >= 0; --group) {
       Real* const quads = first_ + shape_.quad_at(0, group);
       const Index size = shape_.quad_at(0, 1);
       Lookahead<Real> next_group(group > 0 ? quads - size : nullptr, size, 1);
-      transform_back_in_x(quads, cached_ ? next_plane_.next() : next_group.next());
+      bits += transform_back_in_x(quads, cached_ ? next_plane_.next() : next_group.next());
       give_lines(lines_of(group), width);
     }
     if (shape_.folds_highest()) {
@@ -154,13 +174,16 @@ class Plane {
       const auto continued = shape_.z.cells < shape_.z.period ? load_real(ahead) : hn::Neg(start);
       store(shape_.z.is_periodic() ? start : load_real(jumps_ahead + i) + continued, ahead);
     }
-    for (Index k = 0; k < shape_.z.cells; ++k) {
-      const Real end = line(k)[shape_.x.period - 1];
-      line(k)[-1] = shape_.x.is_periodic() ? end : x_jumps[k * kPair] - end;
-      Real& ahead = line(k)[shape_.x.cells];
-      const Real continued = shape_.x.cells < shape_.x.period ? ahead : -line(k)[0];
-      ahead = shape_.x.is_periodic() ? line(k)[0] : x_jumps[k * kPair + kLanes] + continued;
+    const Closure x = shape_.x;
+    Real* cells = first_;
+    for (Index k = shape_.z.cells; k > 0;
+         --k, cells += stride_, x_jumps += x.is_periodic() ? 0 : kPair) {
+      const Real start = cells[0], end = cells[x.period - 1];
+      const Real continued = x.cells < x.period ? cells[x.cells] : -start;
+      cells[-1] = x.is_periodic() ? end : x_jumps[0] - end;
+      cells[x.cells] = x.is_periodic() ? start : x_jumps[kLanes] + continued;
     }
+    return bits;
   }
 
   void inverse_in_x(const Real* quads, Lines lines) {
@@ -175,8 +198,10 @@ class Plane {
 
   Lines lines_of(Index group) const {
     Lines lines;
-    for (Index n = 0, k = group * kPair; n < kPair; ++n, ++k)
-      lines[n] = k < 2 * shape_.z.wavenumbers() ? line(k) : spare_line_;
+    const Index count = 2 * shape_.z.wavenumbers() - group * kPair;
+    Real* next = line(group * kPair);
+    for (Index n = 0; n < kPair; ++n, advance(next, stride_))
+      lines[n] = n < count ? next : spare_line_;
     return lines;
   }
 
@@ -201,7 +226,8 @@ class Plane {
   void forward_in_z(Index i, bool whole) {
     if (whole) {
       z_.fft.forward({first_ + i, stride_}, {work_}, work_, ahead_of_strip(i));
-      return separate(z_, work_, in_lines(i), in_lines(i + kLanes));
+      separate(z_, work_, in_lines(i), in_lines(i + kLanes));
+      return;
     }
     for (Index k = 0; k < shape_.z.period; ++k)
       for (Index lane = 0; lane < kLanes; lane += kWidth<Real>)
@@ -222,7 +248,7 @@ class Plane {
   }
 
   // The quads overwrite only this group's lines, and earlier ones.
-  void forward_in_x(Index group) {
+  BitSum<Real> forward_in_x(Index group) {
     const Lines lines = lines_of(group);
     for (Index i = 0; i < shape_.x.cells; i += kLanes)
       for (const Index part : {0, 1})
@@ -232,13 +258,14 @@ class Plane {
     Lookahead<Real> next_group(line((group + 1) * kPair), kPair * stride_, 1);
     x_.fft.forward({work_}, {work_}, work_, cached_ ? next_plane_.next() : next_group.next());
     Real* const quads = first_ + shape_.quad_at(0, group);
-    separate(x_, work_, in_quads(quads, 0), in_quads(quads, 1));
+    return separate(x_, work_, in_quads(quads, 0), in_quads(quads, 1));
   }
 
-  void transform_back_in_x(Real* quads, const Prefetch<Real>& prefetch) {
-    combine(x_, in_quads(quads, 0), in_quads(quads, 1), work_);
+  BitSum<Real> transform_back_in_x(Real* quads, const Prefetch<Real>& prefetch) {
+    const BitSum<Real> bits = combine(x_, in_quads(quads, 0), in_quads(quads, 1), work_);
     x_.fft.inverse({work_}, {work_}, work_, prefetch);
     std::fill(element(shape_.x.period), element(round_up(shape_.x.period, kLanes)), Real{0});
+    return bits;
   }
 
   void give_lines(const Lines& lines, Index width) {
@@ -261,23 +288,26 @@ class Plane {
 
 }  // namespace
 
+// These are flattened, since after a call within the file GCC forgets to clear the vectors' upper
+// halves, and on Intel's processors the next function that lacks AVX then stalls.
 template <class Real>
-void forward_plane(const PlaneShape<Real>& shape, const Direction<Real>& x,
-                   const Direction<Real>& z, Real* plane, Real* scratch, const Real* next) {
-  Plane<Real>(shape, x, z, plane, scratch, next).forward();
+HWY_FLATTEN BitSum<Real> forward_plane(const PlaneShape<Real>& shape, const Direction<Real>& x,
+                                       const Direction<Real>& z, Real* plane, Real* scratch,
+                                       const Real* next) {
+  return Plane<Real>(shape, x, z, plane, scratch, next).forward();
 }
 
 template <class Real>
-void inverse_plane(const PlaneShape<Real>& shape, const Direction<Real>& x,
-                   const Direction<Real>& z, Real* plane, const Real* x_jumps, Real* scratch,
-                   const Real* next) {
-  Plane<Real>(shape, x, z, plane, scratch, next).inverse(x_jumps);
+HWY_FLATTEN BitSum<Real> inverse_plane(const PlaneShape<Real>& shape, const Direction<Real>& x,
+                                       const Direction<Real>& z, Real* plane, const Real* x_jumps,
+                                       Real* scratch, const Real* next) {
+  return Plane<Real>(shape, x, z, plane, scratch, next).inverse(x_jumps);
 }
 
 template <class Real>
-void inverse_lines(const PlaneShape<Real>& shape, const Direction<Real>& x,
-                   const Direction<Real>& z, const Real* quads,
-                   const typename PlaneFft<Real>::Lines& lines, Real* scratch) {
+HWY_FLATTEN void inverse_lines(const PlaneShape<Real>& shape, const Direction<Real>& x,
+                               const Direction<Real>& z, const Real* quads,
+                               const typename PlaneFft<Real>::Lines& lines, Real* scratch) {
   Plane<Real>(shape, x, z, nullptr, scratch, nullptr).inverse_in_x(quads, lines);
 }
 
@@ -313,14 +343,14 @@ Index PlaneFft<Real>::scratch_size() const {
 }
 
 template <class Real>
-void PlaneFft<Real>::forward(Real* plane, Real* scratch, const Real* next) const {
-  MILLRACE_CHOSEN(forward_plane<Real>)(shape_, x_, z_, plane, scratch, next);
+BitSum<Real> PlaneFft<Real>::forward(Real* plane, Real* scratch, const Real* next) const {
+  return MILLRACE_CHOSEN(forward_plane<Real>)(shape_, x_, z_, plane, scratch, next);
 }
 
 template <class Real>
-void PlaneFft<Real>::inverse(Real* plane, const Real* x_jumps, Real* scratch,
-                             const Real* next) const {
-  MILLRACE_CHOSEN(inverse_plane<Real>)(shape_, x_, z_, plane, x_jumps, scratch, next);
+BitSum<Real> PlaneFft<Real>::inverse(Real* plane, const Real* x_jumps, Real* scratch,
+                                     const Real* next) const {
+  return MILLRACE_CHOSEN(inverse_plane<Real>)(shape_, x_, z_, plane, x_jumps, scratch, next);
 }
 
 template <class Real>

@@ -89,12 +89,39 @@ HWY_INLINE void transpose_square(const From& from, const To& to) {
     }
 }
 
+#if HWY_TARGET == HWY_AVX2
+// Lane n of the result is the sum of the vector at from + n * stride, in the order of `sum_runs`.
+// Only its last step crosses from one half of a vector to the other, which is dear.
+template <class Real, Index kCount = kWidth<Real>>
+HWY_INLINE Vector<Real> sum_vectors(const Real* from, Index stride) {
+  if constexpr (kCount == 1) {
+    return load_real(from);
+  } else {
+    auto a = sum_vectors<Real, kCount / 2>(from, stride);
+    auto b = sum_vectors<Real, kCount / 2>(from + kCount / 2 * stride, stride);
+    if constexpr (kCount == kWidth<Real>) {
+      deal_blocks(a, b);
+      return a + b;
+    } else if constexpr (std::is_same_v<Real, double>) {
+      return interleave_words<false>(a, b) + interleave_words<true>(a, b);
+    } else {
+      return Vector<Real>{_mm256_shuffle_ps(a.raw, b.raw, 0x88)} +
+             Vector<Real>{_mm256_shuffle_ps(a.raw, b.raw, 0xdd)};
+    }
+  }
+}
+#endif
+
 // Lane n of the result is the sum of run n of kRun adjacent values, as ((0 + 1) + (2 + 3)) + ... at
 // every vector width.
 template <Index kRun, class Real>
 HWY_INLINE Vector<Real> sum_runs(const Real* from) {
   if constexpr (kRun == 1) {
     return load_real(from);
+#if HWY_TARGET == HWY_AVX2
+  } else if constexpr (kRun == 2 * kWidth<Real>) {
+    return sum_vectors(from, kRun) + sum_vectors(from + kWidth<Real>, kRun);
+#endif
   } else {
     const auto a = sum_runs<kRun / 2>(from), b = sum_runs<kRun / 2>(from + kRun / 2 * kWidth<Real>);
 #if HWY_TARGET == HWY_SCALAR

@@ -23,20 +23,29 @@ HWY_NOINLINE void apply_form(Index size, const Real* panels, const Range* used, 
   constexpr Index kRows = kPanelRows, kElement = kQuadOf<Real>;
   // As many sums as fit in the registers, with room for their operands.
   constexpr Index kVectors = kWidth<Real> == kVectorValues<Real> ? 4 : 2;
+  const Index panel_size = place_of(size, kRows, 0);
   for (Index first = 0; first < size; first += kRows)
     for (Index at = 0; at < kElement; at += kVectors * kWidth<Real>) {
       Vector<Real> sums[kRows * kVectors];
 #pragma GCC unroll 24
       for (Vector<Real>& sum : sums) sum = all<Real>(0);
       const Range columns = used[first / kRows];
+      const Real* entries = panels + (kTransposed ? place_of(size, columns.begin, first)
+                                                  : place_of(size, first, columns.begin));
+      Index left_in_panel = kRows - columns.begin % kRows;
       for (Index column = columns.begin; column < columns.end; ++column) {
-        const Real* const entries =
-            panels + (kTransposed ? place_of(size, column, first) : place_of(size, first, column));
 #pragma GCC unroll 24
         for (Index n = 0; n < kRows * kVectors; ++n)
           sums[n] = multiply_add(
               all(entries[n / kVectors * (kTransposed ? kRows : 1)]),
               load_real(from + column * kElement + at + n % kVectors * kWidth<Real>), sums[n]);
+        entries += kTransposed ? 1 : kRows;
+        if (!kTransposed || --left_in_panel > 0) continue;
+        // The next rows' entries follow these. The processor does not foresee jumps between panels.
+        for (Index n = 0; at == 0 && n < kRows * kRows; n += kVectorValues<Real>)
+          __builtin_prefetch(entries + kRows * kRows + n, 0, 2);
+        entries += panel_size - kRows;
+        left_in_panel = kRows;
       }
 #pragma GCC unroll 24
       for (Index n = 0; n < kRows * kVectors; ++n)

@@ -88,8 +88,7 @@ template <class Real>
 BitSum<Real> BlockSolver<Real>::transform() {
   const PassSums<Real> sums = for_each_plane([&](Index j, const Real* next, Real* scratch) {
     const BitSum<Real> read = bit_sum(field_, {j, j + 1});
-    fft_.forward(plane(j), scratch, next);
-    return PassSums<Real>{read, sum_of_spectrum(j)};
+    return PassSums<Real>{read, fft_.forward(plane(j), scratch, next)};
   });
   spectrum_sum_ = sums.written;
   return sums.read;
@@ -219,8 +218,8 @@ BitSum<Real> BlockSolver<Real>::transform_back() {
   if (x_.has_faces()) find_x_jumps();
   if (z_.has_faces()) put_jumps_in_ghost_lines();
   const PassSums<Real> sums = for_each_plane([&](Index j, const Real* next, Real* scratch) {
-    const BitSum<Real> read = sum_of_spectrum(j);
-    fft_.inverse(plane(j), x_.has_faces() ? x_jumps(j) : nullptr, scratch, next);
+    const BitSum<Real> read =
+        fft_.inverse(plane(j), x_.has_faces() ? x_jumps(j) : nullptr, scratch, next);
     return PassSums<Real>{read,
                           bit_sum(field_, {j, j + 1}) + sum_of_ghosts_ahead(field_, {j, j + 1})};
   });

@@ -33,9 +33,6 @@ class BlockSolver {
 
  private:
   Real* plane(Index j) const { return field_.first + j * field_.stride_y; }
-  BitSum<Real> sum_of_spectrum(Index j) const {
-    return bit_sum(plane(j), shape_.quad_at(0, shape_.z_groups()));
-  }
   Stack<Real> stack(Index x_group, Index z_group);
   void trace_by_diagonals();
   // Calls body(task, scratch) for each task, and adds up what it returns.

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/error.hpp"
+#include "base/rounder.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "pressure/surface/fixed_point.cpp"
@@ -33,7 +34,16 @@ HWY_FLATTEN bool pack(std::span<const double> values, double step, Streams& stre
   for (Index first = 0; first < std::ssize(values); first += kPlane) {
     for (Index n = 0; n < kPlane; n += hn::MaxLanes(kReals)) {
       const auto steps = hn::LoadU(kReals, &values[first + n]) * per_step;
-      if (!hn::AllTrue(kReals, hn::Abs(steps) < hn::Set(kReals, 0x1p62))) return false;
+      const auto all_below = [&](double size) HWY_ATTR {
+        return hn::AllTrue(kReals, hn::Abs(steps) < hn::Set(kReals, size));
+      };
+      // Only AVX-512 has an instruction for the conversion.
+      if (const auto rounder = hn::Set(kReals, kRounder<double>); all_below(0x1p51)) {
+        hn::Store(hn::BitCast(kWords, steps + rounder) - hn::BitCast(kWords, rounder), kWords,
+                  multiples + n);
+        continue;
+      }
+      if (!all_below(0x1p62)) return false;
       hn::Store(hn::BitCast(kWords, hn::ConvertTo(kIntegers, hn::Round(steps))), kWords,
                 multiples + n);
     }
