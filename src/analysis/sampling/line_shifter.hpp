@@ -1,42 +1,49 @@
 // Moves values from the cells of the moving grid to those that stand still with the walls.
 #pragma once
 
+#include <tuple>
 #include <vector>
 
 #include "analysis/sampling/whole_round.hpp"
 #include "case/case.hpp"
+#include "grid/view.hpp"
 #include "kernels/fft/fft.hpp"
 
 namespace millrace::inline analysis {
 
 // Each line along x is shifted through its Fourier series, as those of planes and boxes are. So no
-// eddy is smoothed, and a steady flow stays steady. The ranks along x share out the lines.
+// eddy is smoothed, and a steady flow stays steady. The ranks along x share out the lines, in
+// *batches* that fill the lanes of a bundle. They all make the same calls.
 class LineShifter {
  public:
-  static constexpr Index kMostValues = kBundle;
+  LineShifter(const Case& settings, Team& team, Index typical_bytes);
 
-  // `values` is how many each cell has.
-  LineShifter(const Case& settings, Team& team, Index values, Index typical_bytes);
-
-  // All ranks along x call it with their parts of the same lines, by line, cell and value.
-  void shift(std::span<double> lines, double time);
+  void set_time(double time);
+  // For this rank's cells of so many lines, in whole batches. They are its rows, and a whole vector
+  // past the end of each may be read. The lines of a batch share their round-off.
+  template <class Real>
+  BasicView<Real> room_for(Index lines);
+  // Those of the last room. Each also gets the cell after its end.
+  template <class Real>
+  void shift(const BasicView<Real>& lines);
 
  private:
-  Range lines_of(Index member, Index count) const;
-  void set_turns(double time);
-  void shift_line(Index line, Buffer& work);
+  Range batches_of(Index member, Index count) const;
+  Index width_of(Index member) const { return team_.layout.x_range(member).size(); }
+  template <class Real>
+  void shift_batch(Index batch, Real* work);
 
   const Case& settings_;
   Team& team_;
-  Index values_;
-  Fft fft_;
+  std::tuple<FftOf<double>, FftOf<float>> ffts_;
   AllToAll exchange_;
 
-  // These are valid only within `shift`.
+  // These are valid only within a sample.
   WholeRound received_;
-  std::vector<Message> shifted_;
-  std::vector<InPlane> turns_;  // the complex factor of each mode, by its place
-  std::vector<Buffer> work_;    // for each thread
+  std::vector<Message> messages_;  // for each member
+  std::vector<InPlane> turns_;     // the complex factor of each mode, by its place
+  Buffer lines_;
+  std::vector<Buffer> work_;  // for each thread
 };
 
 }  // namespace millrace::inline analysis

@@ -5,6 +5,7 @@
 
 #include "analysis/sampling/height_sums.hpp"
 #include "analysis/statistics/flow_sums.hpp"
+#include "analysis/variables.hpp"
 #include "base/checksum_of.hpp"
 #include "base/portable_math.hpp"
 #include "case/drives.hpp"
@@ -21,14 +22,27 @@ void add_scaled(double* __restrict to, double factor, const double* __restrict f
   for (Index n = 0; n < count; ++n) to[n] += factor * from[n];
 }
 
-static_assert(kMostSignals <= LineShifter::kMostValues);
-
 // Neighbouring places' records lie too far apart for the processor to foresee them.
 constexpr Index kPlacesAhead = 6;
 void fetch(const double* values, Index count) {
   constexpr Index kValuesInCacheLine = 8;
   for (Index n = 0; n < count; n += kValuesInCacheLine) __builtin_prefetch(values + n, 1);
   __builtin_prefetch(values + count - 1, 1);
+}
+
+template <class Real>
+const Real* line_in(const SplitView& field, Index j, Index k) {
+  return std::get<BasicView<const Real>>(field.fluctuation).line(j, k);
+}
+
+// The pressure at the velocity's time, up to the end of a widest vector.
+template <class Real>
+void extrapolate(const Real* p, const Real* p_before, double weight, Index count, Real* to) {
+  for (Index first = 0; first < count; first += kVectorValues<Real>)
+#pragma GCC ivdep
+    for (Index n = 0; n < kVectorValues<Real>; ++n)
+      to[first + n] =
+          p[first + n] + static_cast<Real>(weight) * (p[first + n] - p_before[first + n]);
 }
 
 Box at_heights(Box box, Range heights) {
@@ -64,7 +78,9 @@ LocalSampler::LocalSampler(const Case& settings, Index number, Team& team)
       along_z_(team, team.layout.along_z(team.rank()), kValuesInRound),
       sums_(kept_.size() * shape_.width),
       bits_(kept_.y.size()) {
-  if (shifts_) shifter_.emplace(settings, team, shape_.signals, kValuesInRound);
+  if (shifts_) shifter_.emplace(settings, team, kValuesInRound);
+  const Index cells = round_up(team.layout.x_range(team.x_place()).size(), kVectorDoubles);
+  while (std::ssize(of_line_) < team.threads.size()) of_line_.emplace_back(cells * values_);
 }
 
 Range LocalSampler::columns_at(Index x_place) const {
@@ -89,11 +105,13 @@ View LocalSampler::view_of(std::vector<double>& values, const Box& places, Index
 void LocalSampler::add(const Flow& flow, double mean_pressure, const ScalarLevels& levels,
                        const Windows& windows, double weight) {
   const Index slot = (windows.count() - 1) / shape_.windows_in_slot;
+  if (shifter_) shifter_->set_time(flow.time);
   for (Index first = shape_.places.y.begin; first < shape_.places.y.end;
        first += heights_in_round_) {
     const Range heights = shape_.places.y.intersect({first, first + heights_in_round_});
     const View cells = view_of(cells_, {heights, kept_.z, columns_at(team_.x_place())}, values_);
-    read_cells(flow, mean_pressure, cells);
+    flow.u.form().is_float ? read_cells<float>(flow, mean_pressure, cells)
+                           : read_cells<double>(flow, mean_pressure, cells);
     send_along_x(cells);
     const Box places = at_heights(lines_of(team_.rank()), heights);
     const View lines = view_of(lines_, places, values_);
@@ -106,82 +124,102 @@ void LocalSampler::add(const Flow& flow, double mean_pressure, const ScalarLevel
   }
 }
 
+template <class Real>
 void LocalSampler::read_cells(const Flow& flow, double mean_pressure, const View& cells) {
   const Box block = at_heights(flow.u.box(), cells.box.y);
-  const Index in_line = block.x.size() * shape_.signals;
-  // Unless they are shifted, each thread needs only one line of signals at a time.
-  signals_.resize(in_line * (shifts_ ? block.y.size() * block.z.size() : team_.threads.size()));
-  const auto for_each_line = [&](const auto&... visit) {
-    team_.threads.for_each(block.y.size(), [&](Index n, int thread) {
-      for (Index row = 0; row < block.z.size(); ++row) {
-        double* const line = &signals_[in_line * (shifts_ ? n * block.z.size() + row : thread)];
-        (visit(block.y.begin + n, block.z.begin + row, line), ...);
-      }
-    });
+  const Flow still = shifter_ ? shifted<Real>(flow, block) : flow;
+  team_.threads.for_each(block.y.size(), [&](Index n, int thread) {
+    const Index j = block.y.begin + n;
+    Buffer& sums = of_line_[thread];
+    std::ranges::fill(sums.span(), 0.0);
+    for (Index k = block.z.begin; k < block.z.end; ++k) {
+      add_cells(line_of<Real>(still, mean_pressure, j, k), sums.data());
+      if (shape_.wanted.keeps_z) take_sums(sums, block.x.size(), cells.line(j, k));
+    }
+    if (!shape_.wanted.keeps_z) take_sums(sums, block.x.size(), cells.line(j, 0));
+  });
+}
+
+// A shift is linear, and alike at every x, so the signals may as well be formed after it.
+template <class Real>
+Flow LocalSampler::shifted(const Flow& flow, const Box& block) {
+  const Index fields = kVariableCount + std::ssize(settings_.scalars);
+  const auto box_of = [&](Index field) {
+    Box box = block;
+    box.y.end += field == kV ? 1 : 0;
+    box.z.end += field == kW ? 1 : 0;
+    return box;
   };
-  const auto read = [&](Index j, Index k, double* line) {
-    if (flow.u.form().is_float)
-      read_line<float>(flow, mean_pressure, j, k, line);
-    else
-      read_line<double>(flow, mean_pressure, j, k, line);
+  const auto count_of = [&](Index field) {
+    return box_of(field).y.size() * box_of(field).z.size();
   };
-  const auto add = [&](Index j, Index k, const double* line) {
-    add_line(line, block.x.size(), cells.line(j, shape_.wanted.keeps_z ? k : 0));
+  // Of each field's lines. Fields may be of very different sizes, so they share no batch.
+  std::array<Index, kMostVariables + 1> firsts{};
+  for (Index field = 0; field < fields; ++field)
+    firsts[field + 1] = firsts[field] + round_up(count_of(field), kBundleOf<Real>);
+  const BasicView<Real> lines = shifter_->room_for<Real>(firsts[fields]);
+  for (Index field = 0; field < fields; ++field)
+    std::fill(lines.line(0, firsts[field] + count_of(field)), lines.line(0, firsts[field + 1]),
+              Real{0});
+  const auto copy_of = [&](Index field) -> BasicView<Real> {
+    const Box box = box_of(field);
+    return {lines.line(0, firsts[field]), box, box.z.size() * lines.stride_z, lines.stride_z};
   };
-  if (!shifter_) return for_each_line(read, add);
-  for_each_line(read);
-  shifter_->shift(signals_, flow.time);
-  for_each_line(add);
+
+  team_.threads.for_each(fields * (block.y.size() + 1), [&](Index task, int) {
+    const Index field = task % fields, j = block.y.begin + task / fields;
+    const BasicView<Real> to = copy_of(field);
+    const auto variable = static_cast<Variable>(field);
+    for (Index k = to.box.z.begin; k < to.box.z.end && j < to.box.y.end; ++k) {
+      const Real* const from = line_in<Real>(field_of(flow, variable), j, k);
+      if (variable == Variable::p)
+        extrapolate(from, line_in<Real>(flow.p_before, j, k), flow.p_weight, block.x.size(),
+                    to.line(j, k));
+      else
+        std::copy_n(from, block.x.size(), to.line(j, k));
+    }
+  });
+  shifter_->shift(lines);
+
+  Flow still = flow;
+  for (Index field = 0; SplitView * view : {&still.u, &still.v, &still.w, &still.p})
+    view->fluctuation = BasicView<const Real>(copy_of(field++));
+  for (Index field = kVariableCount; field < fields; ++field)
+    still.scalars[field - kVariableCount].fluctuation = BasicView<const Real>(copy_of(field));
+  still.p_before = still.p;
+  return still;
 }
 
 template <class Real>
-void LocalSampler::read_line(const Flow& flow, double mean_pressure, Index j, Index k,
-                             double* to) const {
-  const Index scalars = std::ssize(settings_.scalars);
-  const std::array profiles{flow.u.profile_at(j) + settings_.flow.frame_velocity, 0.0,
-                            flow.w.profile_at(j), flow.p.profile_at(j) - mean_pressure};
-  const auto line = [&](const SplitView& field, Index up = 0, Index aside = 0) {
-    return std::get<BasicView<const Real>>(field.fluctuation).line(j + up, k + aside);
-  };
-  const std::array behind{line(flow.u), line(flow.v), line(flow.w)};
-  const std::array ahead{line(flow.u) + 1, line(flow.v, 1), line(flow.w, 0, 1)};
-  const Real *p = line(flow.p), *p_before = line(flow.p_before);
-  std::array<const Real*, kMostScalars> of_scalar{};
-  std::array<double, kMostScalars> levels{};
-  for (Index n = 0; n < scalars; ++n) {
-    of_scalar[n] = line(flow.scalars[n]);
-    levels[n] = flow.scalars[n].profile_at(j) - origin_of(settings_.scalars[n]);
+CellLine<Real> LocalSampler::line_of(const Flow& flow, double mean_pressure, Index j,
+                                     Index k) const {
+  const Real* const u = line_in<Real>(flow.u, j, k);
+  CellLine<Real> line{flow.u.box().x.size(),
+                      shape_.signals,
+                      {u, line_in<Real>(flow.v, j, k), line_in<Real>(flow.w, j, k)},
+                      {u + 1, line_in<Real>(flow.v, j + 1, k), line_in<Real>(flow.w, j, k + 1)},
+                      line_in<Real>(flow.p, j, k),
+                      line_in<Real>(flow.p_before, j, k),
+                      flow.p_weight,
+                      {},
+                      {flow.u.profile_at(j) + settings_.flow.frame_velocity, 0.0,
+                       flow.w.profile_at(j), flow.p.profile_at(j) - mean_pressure}};
+  for (Index n = 0; n < std::ssize(settings_.scalars); ++n) {
+    line.scalars[n] = line_in<Real>(flow.scalars[n], j, k);
+    line.profiles[kSignalsOfFlow + n] =
+        flow.scalars[n].profile_at(j) - origin_of(settings_.scalars[n]);
   }
-  for (Index i = 0; i < flow.u.box().x.size(); ++i, to += shape_.signals) {
-#pragma GCC unroll 3
-    for (int c = 0; c < kComponents; ++c) {
-      const double lower = behind[c][i], upper = ahead[c][i];
-      to[kOfU + c] = profiles[c] + (upper + lower) / 2;
-      to[kRiseOfU + c] = (upper - lower) / 2;
-    }
-    const double newer = p[i];
-    to[kOfP] = profiles[kOfP] + newer + flow.p_weight * (newer - p_before[i]);
-    for (Index n = 0; n < scalars; ++n) to[kSignalsOfFlow + n] = levels[n] + of_scalar[n][i];
-  }
+  return line;
 }
 
-void LocalSampler::add_line(const double* __restrict signals, Index count,
-                            double* __restrict to) const {
-  for (Index i = 0; i < count; ++i, signals += shape_.signals, to += by_x_ ? values_ : 0) {
+void LocalSampler::take_sums(Buffer& sums, Index cells, double* columns) const {
+  const Index values = values_;
+  for (Index i = 0; i < cells; ++i, columns += by_x_ ? values : 0) {
+    const double* const of_cell = &sums[place_of_sum(i, values)];
 #pragma GCC unroll 7
-    for (Index n = 0; n < kSignalsOfFlow; ++n) to[n] += signals[n];
-    double* product = to + shape_.signals;
-#pragma GCC unroll 7
-    for (const auto [a, b] : kProductsOfFlow) {
-      const double rise = a == b && a < kOfP ? signals[kRiseOfU + a] : 0;
-      *product++ += signals[a] * signals[b] + rise * rise;
-    }
-    for (Index n = kSignalsOfFlow; n < shape_.signals; ++n) {
-      to[n] += signals[n];
-      for (const double other : {signals[kOfU], signals[kOfV], signals[kOfW], signals[n]})
-        *product++ += signals[n] * other;
-    }
+    for (Index n = 0; n < values; ++n) columns[n] += of_cell[n * kVectorDoubles];
   }
+  std::ranges::fill(sums.span(), 0.0);
 }
 
 // A message runs over the heights, the rows, and the sender's columns.

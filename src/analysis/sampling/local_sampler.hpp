@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "analysis/sampling/cell_sums.hpp"
 #include "analysis/sampling/line_shifter.hpp"
 #include "analysis/statistics/local_shape.hpp"
 #include "messages/all_to_all.hpp"
@@ -42,11 +43,16 @@ class LocalSampler {
   // Over `values`, which has `each` of them for each of `places`.
   static View view_of(std::vector<double>& values, const Box& places, Index each);
 
-  void read_cells(const Flow& flow, double mean_pressure, const View& cells);
-  // Gives the signals of each of a line's cells.
   template <class Real>
-  void read_line(const Flow& flow, double mean_pressure, Index j, Index k, double* to) const;
-  void add_line(const double* signals, Index count, double* to) const;
+  void read_cells(const Flow& flow, double mean_pressure, const View& cells);
+  // The fluctuations of `block`, with its far faces, as they lie in the walls' frame. They are
+  // valid until the next call.
+  template <class Real>
+  Flow shifted(const Flow& flow, const Box& block);
+  template <class Real>
+  CellLine<Real> line_of(const Flow& flow, double mean_pressure, Index j, Index k) const;
+  // Adds a line's sums to its columns, and clears them.
+  void take_sums(Buffer& sums, Index cells, double* columns) const;
   void send_along_x(const View& cells);
   void receive_along_x(const Box& places, const View& lines);
   void sum_along_z(const View& lines);
@@ -73,7 +79,10 @@ class LocalSampler {
   AllToAll along_x_, along_z_;
   std::optional<LineShifter> shifter_;
   WholeRound received_;
-  std::vector<double> signals_, cells_, lines_;  // valid only within `add`
+  // These are valid only within `add`.
+  std::vector<double> cells_, lines_;
+  std::vector<Buffer> of_line_;  // for each thread
+
   Buffer sums_;
   std::vector<BitSum<double>> bits_;  // what each kept height's sums should add up to
 };
