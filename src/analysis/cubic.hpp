@@ -44,15 +44,6 @@ struct Cubic {
       if (part.contains(node)) value += weights[node - first] * values[node - part.begin];
     return value;
   }
-
-  // The same, on an axis that repeats.
-  double of_periodic_part(const auto* values, Range part, Index period) const {
-    double value = 0;
-    for (Index node = 0; node < kNodes; ++node)
-      if (const Index image = wrap(first + node, period); part.contains(image))
-        value += weights[node] * values[image - part.begin];
-    return value;
-  }
 };
 
 }  // namespace millrace::inline analysis

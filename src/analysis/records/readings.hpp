@@ -29,14 +29,12 @@ class Readings {
 
   // By variable, and then along the block's part of the plane's two axes.
   void of_plane(const Flow& flow, const PlaneSettings& plane, std::span<const Variable> variables,
-                std::span<double> into) const;
+                ThreadPool& threads, std::span<double> into) const;
   // By variable, and then by probe.
   void of_probes(const Flow& flow, std::span<const RecordedProbe> probes,
                  std::span<const Variable> variables, std::span<double> into) const;
 
  private:
-  class Reading;
-
   Cubic cubic_at(Variable variable, double x) const;
 
   const Case& settings_;

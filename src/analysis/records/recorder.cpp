@@ -227,7 +227,7 @@ BitSum<double> Recorder::read(const Track& track, const Flow& flow, double time,
   if (track.plane == nullptr)
     readings.of_probes(flow, probes_, track.variables, into);
   else
-    readings.of_plane(flow, *track.plane, track.variables, into);
+    readings.of_plane(flow, *track.plane, track.variables, team_.threads, into);
   return bit_sum(into);
 }
 
@@ -265,7 +265,7 @@ void Recorder::collect() {
 }
 
 double Recorder::pressure_part(const Flow& flow) {
-  if (!pressure_part_) pressure_part_ = pressure_mean_.own_part(flow);
+  if (!pressure_part_) pressure_part_ = pressure_mean_.later_part(flow);
   return *pressure_part_;
 }
 
@@ -278,6 +278,7 @@ void Recorder::add_instant(Step step, double time, Index plane, double pressure_
 }
 
 void Recorder::begin(const Flow& flow, double recorded_until) {
+  pressure_mean_.forget();
   for (Index number = 0; number < std::ssize(index_.planes); ++number) {
     const PlaneSettings& plane = index_.planes[number];
     if (!plane.aligned || flow.step > Step(0) || plane.start_time > 0) continue;

@@ -1,36 +1,69 @@
 // The volume mean of p at the velocity's time, which outputs subtract.
 #pragma once
 
-#include <numeric>
+#include <optional>
 #include <vector>
 
 #include "analysis/statistics/plane_sums.hpp"
 #include "analysis/variables.hpp"
+#include "base/bit_sum.hpp"
+#include "base/wrong_bits.hpp"
 
 namespace millrace::inline analysis {
 
 class PressureMean {
  public:
   PressureMean(const Grid& grid, Team& team)
-      : grid_(grid), threads_(team.threads), planes_(grid.ny()) {}
+      : grid_(grid),
+        threads_(team.threads),
+        takes_one_solve_(team.layout.scheme == Scheme::rk3_one_solve),
+        newer_(grid.ny()),
+        older_(grid.ny()) {}
 
   // The parts of all ranks sum to the mean.
   double own_part(const Flow& flow) {
-    const double newer = part_of(flow.p);
-    return newer + flow.p_weight * (newer - part_of(flow.p_before));
+    forget();
+    return later_part(flow);
   }
 
+  // The same, for a later flow of the simulation that it saw last. If that is one step later, the
+  // older pressure has been summed already. Throws WrongBits.
+  double later_part(const Flow& flow) {
+    if (takes_one_solve_ && last_ && *last_ + 1 == flow.step) {
+      require_same_sum(bit_sum(newer_), of_newer_, "the last step's mean pressure");
+      std::swap(newer_, older_);
+    } else {
+      sum_planes(flow.p_before, older_);
+    }
+    sum_planes(flow.p, newer_);
+    last_ = flow.step;
+    of_newer_ = bit_sum(newer_);
+    const double newer = part_of(flow.p, newer_);
+    return newer + flow.p_weight * (newer - part_of(flow.p_before, older_));
+  }
+  void forget() { last_.reset(); }
+
  private:
-  double part_of(const SplitView& p) {
-    threads_.for_each(std::ssize(planes_),
-                      [&](Index j, int) { planes_[j] = grid_.dy(j) * sum_plane(p, j); });
-    return std::accumulate(planes_.begin(), planes_.end(), 0.0) /
-           (height_of(grid_) * static_cast<double>(grid_.nx * grid_.nz));
+  // Of the fluctuation.
+  void sum_planes(const SplitView& p, std::vector<double>& sums) {
+    threads_.for_each(std::ssize(sums), [&](Index j, int) {
+      sums[j] = sum_plane({p.fluctuation, nullptr}, j);
+    });
+  }
+  double part_of(const SplitView& p, const std::vector<double>& sums) const {
+    const auto cells = static_cast<double>(p.box().z.size() * p.box().x.size());
+    double part = 0;
+    for (Index j = 0; j < std::ssize(sums); ++j)
+      part += grid_.dy(j) * (sums[j] + p.profile_at(j) * cells);
+    return part / (height_of(grid_) * static_cast<double>(grid_.nx * grid_.nz));
   }
 
   const Grid& grid_;
   ThreadPool& threads_;
-  std::vector<double> planes_;
+  const bool takes_one_solve_;
+  std::optional<Step> last_;
+  std::vector<double> newer_, older_;
+  BitSum<double> of_newer_ = 0;
 };
 
 }  // namespace millrace::inline analysis
