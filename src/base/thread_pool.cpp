@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <chrono>
 #include <utility>
 
@@ -51,9 +52,9 @@ int allowed(int threads) {
 
 }  // namespace
 
-ThreadPool::ThreadPool(int threads) {
+ThreadPool::ThreadPool(int threads) : shares_(std::max(allowed(threads), 1)) {
   try {
-    for (const int count = allowed(threads); size() < count;)
+    while (size() < std::ssize(shares_))
       threads_.emplace_back([this, thread = size()] { serve(thread); });
   } catch (const std::system_error&) {
     stop();
@@ -78,7 +79,11 @@ void ThreadPool::run(Loop loop) {
     return;
   }
   loop_ = loop;
-  next_task_ = 0;
+  const auto first_of = [&](Index thread) { return ceil_div(thread * loop.count, size()); };
+  for (Index thread = 0; Share & share : shares_) {
+    share.next.store(first_of(thread), std::memory_order_relaxed);
+    share.end = first_of(++thread);
+  }
   gate_ &= ~kClosed;
   ++round_;
   round_.notify_all();
@@ -89,8 +94,12 @@ void ThreadPool::run(Loop loop) {
 }
 
 void ThreadPool::take_tasks(int thread) {
-  for (Index task = next_task_++; task < loop_.count; task = next_task_++)
-    loop_.call(loop_.closure, task, thread);
+  for (std::size_t turn = 0; turn < shares_.size(); ++turn) {
+    Share& share = shares_[(thread + turn) % shares_.size()];
+    while (share.next.load(std::memory_order_relaxed) < share.end)
+      if (const Index task = share.next++; task < share.end)
+        loop_.call(loop_.closure, task, thread);
+  }
 }
 
 void ThreadPool::serve(int thread) {

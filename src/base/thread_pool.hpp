@@ -22,6 +22,9 @@ class ThreadPool {
   // Calls body(task, thread) for each task in [0, count) and returns when all are done. `thread`,
   // in [0, size()), selects scratch space; no result may depend on it. `body` must not throw.
   // Allocates nothing. In `body`, subnormal numbers count as zero.
+  //
+  // Each thread begins with its own even share of the tasks, and then helps with the others'. So in
+  // loops over the same data it mostly keeps to the same memory. No task may wait for another.
   template <class Body>
   void for_each(Index count, const Body& body) {
     run({count, &body, [](const void* closure, Index task, int thread) {
@@ -36,6 +39,12 @@ class ThreadPool {
     void (*call)(const void* closure, Index task, int thread);
   };
 
+  // The tasks of one thread's share that nobody has taken.
+  struct alignas(64) Share {
+    std::atomic<Index> next{0};
+    Index end = 0;
+  };
+
   static constexpr int kClosed = 1 << 30;
 
   void stop();
@@ -45,7 +54,7 @@ class ThreadPool {
 
   Loop loop_{};
   std::atomic<bool> stopping_{false};
-  alignas(64) std::atomic<Index> next_task_{0};
+  std::vector<Share> shares_;  // for each thread
   alignas(64) std::atomic<int> round_{0};
   // The number of threads inside the loop, plus kClosed while none may enter.
   alignas(64) std::atomic<int> gate_{kClosed};

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <latch>
 
 namespace millrace {
 namespace {
@@ -19,6 +20,20 @@ TEST(ThreadPool, LateThreadsNeverTouchALoopThatHasEnded) {
     });
     for (Index task = 0; task < 5; ++task) ASSERT_EQ(results[task], task < count ? loop : 0);
   }
+}
+
+// Each waits in its first task until all have one, so none has had cause to help another.
+TEST(ThreadPool, EachThreadBeginsWithItsOwnShareOfTheTasks) {
+  constexpr int kThreads = 4;
+  ThreadPool pool(kThreads);
+  std::array<Index, kThreads> firsts{-1, -1, -1, -1};
+  std::latch begun(kThreads);
+  pool.for_each(40, [&](Index task, int thread) {
+    if (firsts[thread] >= 0) return;
+    firsts[thread] = task;
+    begun.arrive_and_wait();
+  });
+  EXPECT_EQ(firsts, (std::array<Index, kThreads>{0, 10, 20, 30}));
 }
 
 }  // namespace
