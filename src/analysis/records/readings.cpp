@@ -45,9 +45,10 @@ class OwnNodes {
     for (Index n = 0; n < count_; ++n) part += weights_[n] * line[places_[n]];
     return part;
   }
-  void fetch(const auto* line) const {
-    __builtin_prefetch(line + places_[0]);
-    __builtin_prefetch(line + places_[std::max<Index>(count_ - 1, 0)]);
+  // GCC drops a call that only fetches, unless it has been told to inline it.
+  [[gnu::always_inline]] void fetch(const auto* line) const {
+    __builtin_prefetch(line + places_[0], 0, 2);
+    __builtin_prefetch(line + places_[std::max<Index>(count_ - 1, 0)], 0, 2);
   }
 
   const bool has_first;  // and so adds the profile
@@ -104,7 +105,7 @@ class Reading {
 
   // For each of the rows `z`, at the variable's own places or else at the centres.
   void parts_at(Index j, Range z, const OwnNodes& x, bool centred, double* into) const {
-    constexpr Index kRowsAhead = 12;
+    constexpr Index kRowsAhead = 24;
     const bool is_mean = centred && upper_y + upper_z > 0;
     Line near = line(j, z.begin), far = is_mean ? line(j + upper_y, z.begin + upper_z) : near;
     for (Index n = 0, stride = cells_.stride_z; n < z.size(); ++n) {

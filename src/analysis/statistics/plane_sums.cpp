@@ -164,6 +164,7 @@ struct PlainTerms {
 
   template <class At>
   HWY_INLINE void add(At at, typename At::Vector& sum) const {
+    at.of(field).fetch_ahead();
     sum += at.of(field)();
   }
 };
