@@ -5,7 +5,6 @@
 // in second differences, periodic in x and z, and with no flux through the walls.
 #pragma once
 
-#include <array>
 #include <memory>
 #include <optional>
 #include <span>
@@ -15,10 +14,6 @@
 #include "messages/team.hpp"
 
 namespace millrace::inline pressure {
-
-// The first cells of planes of other arrays of the block, or nulls.
-template <class Real>
-using WantedPlanes = std::array<const Real*, 2>;
 
 template <class Real>
 class PressureSolver {
@@ -38,18 +33,6 @@ class PressureSolver {
   // theirs as it leaves them, plus sum_of_ghosts_ahead. Throws WrongBits.
   virtual BitSum<Real> solve(std::optional<BitSum<Real>> of_source) = 0;
   void solve() { solve(std::nullopt); }
-
-  // The same in three parts, so that a plane of p can be used while it is in the cache. Only
-  // `start` involves other ranks, and the rest may be left undone.
-  virtual void start(std::optional<BitSum<Real>> of_source) { sum_ = solve(of_source); }
-  // From any of the team's threads. It does nothing to a plane that is finished. Meanwhile it
-  // fetches the next plane, and two more that the caller will need.
-  virtual void finish_plane(Index /*j*/, int /*thread*/, WantedPlanes<Real> /*wanted*/) {}
-  // Once every plane is finished.
-  virtual BitSum<Real> finish() { return sum_; }
-
- private:
-  BitSum<Real> sum_ = 0;
 };
 
 // For WrongBits.

@@ -21,7 +21,6 @@ class ScratchLoopsOf {
   void for_each(Index count, const Body& body) {
     threads_.for_each(count, [&](Index task, int thread) { body(task, scratch_[thread].data()); });
   }
-  Real* of(int thread) { return scratch_[thread].data(); }
 
  private:
   ThreadPool& threads_;

@@ -30,26 +30,22 @@ class Halo {
   // The cells of a field that sits on these faces, with its ghosts in x and z.
   Box filled(std::optional<int> face) const;
 
-  // A thread takes the planes of a *chunk* in rising order.
-  Index chunks() const { return chunks_; }
-  Range planes_in(Index chunk) const { return block_.box.y.part(chunk, chunks_); }
-
-  // Calls prepare(j, rows, thread), from any thread, just before those rows of plane j are read,
-  // and so finds them in the cache. A plane's rows come in rising order, on one thread. Only the
+  // Calls prepare(j, rows), from any thread, just before those rows of plane j are read, and so
+  // finds them in the cache. A plane's rows come in rising order, on one thread. Only the
   // velocity's ghosts may be written before the last of them.
   template <class Prepare>
   void send(const HaloFields<Real>& fields, const Prepare& prepare) {
     for (Index field = 0; field < count(); ++field) sums_[field] = &all_sums_.of(fields[field]);
     for (Neighbour& neighbour : neighbours_) neighbour.planes_awaited = block_.box.y.size();
     block_.team.threads.for_each(chunks_, [&](Index chunk, int thread) {
-      const Range y = planes_in(chunk);
+      const Range y = block_.box.y.part(chunk, chunks_);
       begin_messages(y, thread);
       for (Index first = y.begin; first < y.end; first += planes_together_) {
         const Range planes = y.intersect({first, first + planes_together_});
         for (Index strip = 0; strip < strips_; ++strip) {
           const Range rows = block_.box.z.part(strip, strips_);
           for (Index j = planes.begin; j < planes.end; ++j) {
-            prepare(j, rows, thread);
+            prepare(j, rows);
             add_rows(fields, j, rows, thread);
           }
         }
@@ -64,7 +60,7 @@ class Halo {
   void round_for(GhostNeeds needs);
 
   void exchange(const HaloFields<Real>& fields) {
-    send(fields, [](Index, Range, int) {});
+    send(fields, [](Index, Range) {});
     receive(fields);
   }
 

@@ -118,7 +118,7 @@ const SweepTotals& Stepper<Real>::predict(SweepPlan plan, const SplitFields<Real
   totals_.start(tables_, signal, guess.newer * *p.first + guess.older * *p_before.first);
   {
     const Profile::Phase phase(block_.team.profile, "pressure");
-    solver_->start(delivered_.divergence);
+    of_phi_ = solver_->solve(delivered_.divergence);
   }
   predicted_ = &totals_.finish(tables_);
   tables_.verify();
@@ -158,21 +158,10 @@ double Stepper<Real>::correct() {
   // The correction is the last to read the pressures, and overwrites the older one's cells.
   const ArraySums<Real>& of_newer = sums_.of(pressure_);
   std::atomic<bool> rims_hold = true;
-  // A plane of phi is finished just before the one below it is corrected, unless two chunks read
-  // it.
-  block_.team.threads.for_each(halo_.chunks(), [&](Index chunk, int thread) {
-    const Range y = halo_.planes_in(chunk);
-    for (const Index j : {y.end - 1, y.begin}) solver_->finish_plane(j, thread, {});
-  });
-  halo_.send(halo_fields(fields, correction_.p_before), [&](Index j, Range rows, int thread) {
+  halo_.send(halo_fields(fields, correction_.p_before), [&](Index j, Range rows) {
     const Links link = band_.pressure_links(j);
     CorrectionBits<Real>& bits = corrected_[j];
-    if (rows.begin == block_.box.z.begin) {
-      bits = {};
-      if (j + 1 < block_.grid.ny())
-        solver_->finish_plane(j + 1, thread,
-                              {fields[kU].line(j, rows.begin), fields[kV].line(j, rows.begin)});
-    }
+    if (rows.begin == block_.box.z.begin) bits = {};
     bits.add(correct_rows(correction_, j, rows,
                           {band_.weight()[j],
                            {-moved(kU, j), -moved(kW, j)},
@@ -208,7 +197,7 @@ void Stepper<Real>::check_correction(BitSum<Real> p_before) const {
   if (read.p != sums_.of(pressure_).all_cells() || read.p_before != p_before)
     sums_.of(pressure_).reject();
   if (read.fields != delivered_.fields) throw WrongBits("the predicted flow");
-  if (read.phi != solver_->finish()) throw WrongBits("the solution of the pressure's equation");
+  if (read.phi != of_phi_) throw WrongBits("the solution of the pressure's equation");
 }
 
 template <class Real>

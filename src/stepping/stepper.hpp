@@ -114,6 +114,7 @@ class Stepper {
 
   // Of the last prediction.
   DeliveredBits<Real> delivered_;
+  BitSum<Real> of_phi_ = 0;
   BasicView<Real> pressure_;  // the newer one
   Correction<Real> correction_;
   SplitFields<Real>* next_ = nullptr;

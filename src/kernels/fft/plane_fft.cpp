@@ -22,8 +22,6 @@ namespace {
 using namespace lanes;
 template <class Real>
 using Direction = typename PlaneFft<Real>::Direction;
-template <class Real>
-using Next = typename PlaneFft<Real>::Next;
 
 // The coefficients of a vector of real lines.
 template <class Real>
@@ -87,22 +85,14 @@ HWY_INLINE void copy_vector(const Real* from, Real* to) {
     store(load_real(from + lane), to + lane);
 }
 
-// Shares the fetching of up to three runs of memory evenly among several transforms. Of three, the
-// last is left short.
+// Shares the fetching of a run of memory evenly among several transforms.
 template <class Real>
 class Lookahead {
  public:
-  Lookahead(const Next<Real>& runs, Index values, Index transforms) : transforms_(transforms) {
-    constexpr Index kLines = BundleLinesOf<Real>::kCount;
-    const Index count = std::ranges::find(runs, nullptr) - runs.begin();
-    if (count == 0) return;
-    const Index in_run = ceil_div(kLines, count);
-    lines_.stride = in_run * kBundleOf<Real>;
-    for (Index run = 0, n = 0; run < count; ++run)
-      for (Index part = 0; part < in_run && n < kLines; ++part, ++n)
-        lines_.first[n] = const_cast<Real*>(runs[run]) + part * kBundleOf<Real>;
-    bundles_ = {0, ceil_div(values, lines_.stride) * kLines};
-  }
+  Lookahead(const Real* first, Index values, Index transforms)
+      : lines_(BundleLinesOf<Real>::dealt({const_cast<Real*>(first)})),
+        bundles_{0, first != nullptr ? values / kBundleOf<Real> : 0},
+        transforms_(transforms) {}
 
   Prefetch<Real> next() {
     const Range part = bundles_.part(done_++, transforms_).intersect(bundles_);
@@ -125,7 +115,7 @@ class Plane {
 
  public:
   Plane(const PlaneShape<Real>& shape, const Direction<Real>& x, const Direction<Real>& z,
-        Real* first, Real* scratch, const Next<Real>& next)
+        Real* first, Real* scratch, const Real* next)
       : shape_(shape),
         x_(x),
         z_(z),
@@ -134,7 +124,7 @@ class Plane {
         spare_line_(scratch),
         work_(scratch + stride_),
         cached_(shape.plane_stride() * Index{sizeof(Real)} <= kLargestCachedPlane),
-        next_plane_(cached_ ? next : Next<Real>{}, shape.spare_line_at(),
+        next_plane_(cached_ ? next : nullptr, shape.spare_line_at(),
                     ceil_div(shape.x.cells, kPair) + shape.z_groups()) {}
 
   BitSum<Real> forward() {
@@ -160,7 +150,7 @@ class Plane {
     for (Index group = shape_.z_groups() - 1; group >= 0; --group) {
       Real* const quads = first_ + shape_.quad_at(0, group);
       const Index size = shape_.quad_at(0, 1);
-      Lookahead<Real> next_group({group > 0 ? quads - size : nullptr}, size, 1);
+      Lookahead<Real> next_group(group > 0 ? quads - size : nullptr, size, 1);
       bits += transform_back_in_x(quads, cached_ ? next_plane_.next() : next_group.next());
       give_lines(lines_of(group), width);
     }
@@ -265,7 +255,7 @@ class Plane {
         transpose_square([&](Index n) { return lines[2 * n + part] + i; },
                          [&](Index n) { return element(i + n) + part * kLanes; });
     std::fill(element(shape_.x.cells), element(shape_.x.period), Real{0});
-    Lookahead<Real> next_group({line((group + 1) * kPair)}, kPair * stride_, 1);
+    Lookahead<Real> next_group(line((group + 1) * kPair), kPair * stride_, 1);
     x_.fft.forward({work_}, {work_}, work_, cached_ ? next_plane_.next() : next_group.next());
     Real* const quads = first_ + shape_.quad_at(0, group);
     return separate(x_, work_, in_quads(quads, 0), in_quads(quads, 1));
@@ -303,14 +293,14 @@ class Plane {
 template <class Real>
 HWY_FLATTEN BitSum<Real> forward_plane(const PlaneShape<Real>& shape, const Direction<Real>& x,
                                        const Direction<Real>& z, Real* plane, Real* scratch,
-                                       const Next<Real>& next) {
+                                       const Real* next) {
   return Plane<Real>(shape, x, z, plane, scratch, next).forward();
 }
 
 template <class Real>
 HWY_FLATTEN BitSum<Real> inverse_plane(const PlaneShape<Real>& shape, const Direction<Real>& x,
                                        const Direction<Real>& z, Real* plane, const Real* x_jumps,
-                                       Real* scratch, const Next<Real>& next) {
+                                       Real* scratch, const Real* next) {
   return Plane<Real>(shape, x, z, plane, scratch, next).inverse(x_jumps);
 }
 
@@ -318,7 +308,7 @@ template <class Real>
 HWY_FLATTEN void inverse_lines(const PlaneShape<Real>& shape, const Direction<Real>& x,
                                const Direction<Real>& z, const Real* quads,
                                const typename PlaneFft<Real>::Lines& lines, Real* scratch) {
-  Plane<Real>(shape, x, z, nullptr, scratch, {}).inverse_in_x(quads, lines);
+  Plane<Real>(shape, x, z, nullptr, scratch, nullptr).inverse_in_x(quads, lines);
 }
 
 template <class Real>
@@ -353,13 +343,13 @@ Index PlaneFft<Real>::scratch_size() const {
 }
 
 template <class Real>
-BitSum<Real> PlaneFft<Real>::forward(Real* plane, Real* scratch, const Next& next) const {
+BitSum<Real> PlaneFft<Real>::forward(Real* plane, Real* scratch, const Real* next) const {
   return MILLRACE_CHOSEN(forward_plane<Real>)(shape_, x_, z_, plane, scratch, next);
 }
 
 template <class Real>
 BitSum<Real> PlaneFft<Real>::inverse(Real* plane, const Real* x_jumps, Real* scratch,
-                                     const Next& next) const {
+                                     const Real* next) const {
   return MILLRACE_CHOSEN(inverse_plane<Real>)(shape_, x_, z_, plane, x_jumps, scratch, next);
 }
 

@@ -30,18 +30,15 @@ class PlaneFft {
   // A transform there and back multiplies by this.
   double factor() const { return 4 * static_cast<double>(shape_.x.period * shape_.z.period); }
 
-  // Planes to bring into the cache during a transform. Those that are null come last.
-  using Next = std::array<const Real*, 3>;
-
-  // Reads only the cells. Lanes beyond the last wavenumber become zero. Both ways return the sum of
-  // the spectrum's bits.
-  BitSum<Real> forward(Real* plane, Real* scratch, const Next& next) const;
+  // Reads only the cells. Lanes beyond the last wavenumber become zero. `next`, if not null, is a
+  // plane to bring into cache meanwhile. Both ways return the sum of the spectrum's bits.
+  BitSum<Real> forward(Real* plane, Real* scratch, const Real* next) const;
 
   // Also continues the values into one ghost cell each way. Where x is anti-periodic, those in x
   // then gain `x_jumps`. A line's are a bundle after the last line's, and the one ahead is a vector
   // after the one behind. Where z is anti-periodic, the ghost line behind gains what it held
   // before, and the one ahead gains the shape's spare line.
-  BitSum<Real> inverse(Real* plane, const Real* x_jumps, Real* scratch, const Next& next) const;
+  BitSum<Real> inverse(Real* plane, const Real* x_jumps, Real* scratch, const Real* next) const;
 
   // The inverse in x alone, from a quad for each wavenumber. Line 2 n + a comes from lane n of
   // vectors 2 a and 2 a + 1. Lines that are null are left out.

@@ -43,12 +43,11 @@ BlockSolver<Real>::BlockSolver(const Box& box, const Tridiagonal& y, const Axis&
       fft_(shape_),
       storage_(y_.cells * shape_.plane_stride() + kVectorValues<Real>),
       field_{&storage_[shape_.line_stride()], box, shape_.plane_stride(), shape_.line_stride()},
-      of_planes_(y_.cells),
       x_faces_(x.has_faces() ? shape_.z_groups() : 0, y_.cells),
       z_faces_(z.has_faces() ? shape_.x_groups() : 0, y_.cells),
       partial_faces_((sections_of(shape_) - 1) * width_of(shape_), y_.cells),
       x_jumps_(x.has_faces() ? ceil_div(y_.cells, kVectorValues<Real>) * strip_size() : 0),
-      threads_(threads),
+      thread_count_(threads.size()),
       loops_(threads, std::max(stack_scratch_size<Real>(y_.cells),
                                fft_.scratch_size() + shape_.quad_at(0, 1))) {
   BufferOf<Real> folded(kVectorValues<Real>);
@@ -71,32 +70,26 @@ PassSums<Real> BlockSolver<Real>::sum_over(Index tasks, const Body& body) {
 
 template <class Real>
 template <class Body>
-void BlockSolver<Real>::for_each_plane(const Body& body) {
+PassSums<Real> BlockSolver<Real>::for_each_plane(const Body& body) {
   constexpr Index kTasksPerThread = 8;
-  const Index tasks = std::min(y_.cells, kTasksPerThread * threads_.size());
-  threads_.for_each(tasks, [&](Index task, int thread) {
+  const Index tasks = std::min(y_.cells, kTasksPerThread * thread_count_);
+  return sum_over(tasks, [&](Index task, Real* scratch) {
     const Range planes = Range{0, y_.cells}.part(task, tasks);
-    for (Index j = planes.begin; j < planes.end; ++j) body(j, thread);
+    PassSums<Real> total;
+    for (Index j = planes.begin; j < planes.end; ++j) {
+      const PassSums<Real> sums = body(j, j + 1 < planes.end ? plane(j + 1) : nullptr, scratch);
+      total = {total.read + sums.read, total.written + sums.written};
+    }
+    return total;
   });
-}
-
-template <class Real>
-PassSums<Real> BlockSolver<Real>::sum_of_planes() const {
-  PassSums<Real> total;
-  for (const std::optional<PassSums<Real>>& sums : of_planes_) {
-    if (!sums) throw WrongBits(kSpectrum);
-    total = {total.read + sums->read, total.written + sums->written};
-  }
-  return total;
 }
 
 template <class Real>
 BitSum<Real> BlockSolver<Real>::transform() {
-  for_each_plane([&](Index j, int thread) {
+  const PassSums<Real> sums = for_each_plane([&](Index j, const Real* next, Real* scratch) {
     const BitSum<Real> read = bit_sum(field_, {j, j + 1});
-    of_planes_[j] = {read, fft_.forward(plane(j), loops_.of(thread), {plane_after(j)})};
+    return PassSums<Real>{read, fft_.forward(plane(j), scratch, next)};
   });
-  const PassSums<Real> sums = sum_of_planes();
   spectrum_sum_ = sums.written;
   return sums.read;
 }
@@ -221,28 +214,15 @@ void BlockSolver<Real>::find_x_jumps() {
 }
 
 template <class Real>
-void BlockSolver<Real>::find_jumps() {
+BitSum<Real> BlockSolver<Real>::transform_back() {
   if (x_.has_faces()) find_x_jumps();
   if (z_.has_faces()) put_jumps_in_ghost_lines();
-  std::ranges::fill(of_planes_, std::nullopt);
-}
-
-template <class Real>
-void BlockSolver<Real>::transform_back(Index j, int thread, WantedPlanes<Real> wanted) {
-  if (of_planes_[j]) return;
-  const BitSum<Real> read = fft_.inverse(plane(j), x_.has_faces() ? x_jumps(j) : nullptr,
-                                         loops_.of(thread), {plane_after(j), wanted[0], wanted[1]});
-  of_planes_[j] = {read, bit_sum(field_, {j, j + 1}) + sum_of_ghosts_ahead(field_, {j, j + 1})};
-}
-
-template <class Real>
-void BlockSolver<Real>::transform_all_back() {
-  for_each_plane([&](Index j, int thread) { transform_back(j, thread, {}); });
-}
-
-template <class Real>
-BitSum<Real> BlockSolver<Real>::sum_of_solution() const {
-  const PassSums<Real> sums = sum_of_planes();
+  const PassSums<Real> sums = for_each_plane([&](Index j, const Real* next, Real* scratch) {
+    const BitSum<Real> read =
+        fft_.inverse(plane(j), x_.has_faces() ? x_jumps(j) : nullptr, scratch, next);
+    return PassSums<Real>{read,
+                          bit_sum(field_, {j, j + 1}) + sum_of_ghosts_ahead(field_, {j, j + 1})};
+  });
   require_same_sum(sums.read, spectrum_sum_, kSpectrum);
   return sums.written;
 }

@@ -3,7 +3,6 @@
 
 #include "grid/view.hpp"
 #include "kernels/fft/plane_fft.hpp"
-#include "pressure/pressure_solver.hpp"
 #include "pressure/scratch.hpp"
 #include "pressure/surface/axis.hpp"
 #include "pressure/surface/faces.hpp"
@@ -26,28 +25,22 @@ class BlockSolver {
   BitSum<Real> transform();
   // Gives the faces the traces of the solution, and leaves the spectrum as it is.
   void find_traces();
-  // Replaces the spectrum by that of the solution with the faces' charges. Like the last, it throws
+  // Replaces the spectrum by that of the solution with the faces' charges. Like the next, it throws
   // WrongBits if the spectrum has changed since it was written.
   void solve_with_charges();
-  // Begins the way back to p, with the ghost cells that the charges imply.
-  void find_jumps();
-  // As PressureSolver's `finish_plane` and `finish`.
-  void transform_back(Index j, int thread, WantedPlanes<Real> wanted);
-  void transform_all_back();
-  BitSum<Real> sum_of_solution() const;
+  // To p, with the ghost cells that the charges imply. Returns the sum of the block's own cells.
+  BitSum<Real> transform_back();
 
  private:
   Real* plane(Index j) const { return field_.first + j * field_.stride_y; }
-  const Real* plane_after(Index j) const { return j + 1 < y_.cells ? plane(j + 1) : nullptr; }
   Stack<Real> stack(Index x_group, Index z_group);
   void trace_by_diagonals();
   // Calls body(task, scratch) for each task, and adds up what it returns.
   template <class Body>
   PassSums<Real> sum_over(Index tasks, const Body& body);
-  // Calls body(j, thread), for runs of planes.
+  // Calls body(j, the next plane that the same thread will take or null, scratch) likewise.
   template <class Body>
-  void for_each_plane(const Body& body);
-  PassSums<Real> sum_of_planes() const;
+  PassSums<Real> for_each_plane(const Body& body);
   // The true ghost cell less the closure's is its *jump*. Calls body(wavenumber, 0 for the cosine
   // or 1 for the sine, the jump behind, the jump ahead) for the faces of plane j.
   template <class Body>
@@ -69,14 +62,13 @@ class BlockSolver {
   PlaneFft<Real> fft_;
   BufferOf<Real> storage_;
   BasicView<Real> field_;
-  BitSum<Real> spectrum_sum_ = 0;                         // as last written
-  std::vector<std::optional<PassSums<Real>>> of_planes_;  // that have been transformed
+  BitSum<Real> spectrum_sum_ = 0;  // as last written
   FacesOf<Real> x_faces_, z_faces_;
   FacesOf<Real> partial_faces_;  // see trace_by_diagonals
   BufferOf<Real> x_jumps_;
   // Of the first group's sines in z, if they hold the highest cosine.
   Table<Real> folded_shifts_;
-  ThreadPool& threads_;
+  Index thread_count_;
   ScratchLoopsOf<Real> loops_;
 };
 

@@ -46,12 +46,6 @@ class SurfaceSolver final : public PressureSolver<Real> {
   BasicView<Real> field() override { return block_.field(); }
 
   BitSum<Real> solve(std::optional<BitSum<Real>> of_source) override {
-    start(of_source);
-    timed("pressure: transform back", [&] { block_.transform_all_back(); });
-    return finish();
-  }
-
-  void start(std::optional<BitSum<Real>> of_source) override {
     const BitSum<Real> read = timed("pressure: transform", [&] { return block_.transform(); });
     if (of_source) require_same_sum(read, *of_source, kPressureSource);
     if (modes_) {
@@ -64,12 +58,8 @@ class SurfaceSolver final : public PressureSolver<Real> {
       timed("pressure: modes", [&] { sum_modes(); });
     }
     timed("pressure: sweep", [&] { block_.solve_with_charges(); });
-    timed("pressure: transform back", [&] { block_.find_jumps(); });
+    return timed("pressure: transform back", [&] { return block_.transform_back(); });
   }
-  void finish_plane(Index j, int thread, WantedPlanes<Real> wanted) override {
-    block_.transform_back(j, thread, wanted);
-  }
-  BitSum<Real> finish() override { return block_.sum_of_solution(); }
 
  private:
   template <class Body>

@@ -72,11 +72,7 @@ TYPED_TEST(PressureChecks, AFlipInTheSpectrumIsFoundByTheNextPass) {
     block.transform();
     if (is_solved) block.solve_with_charges();
     const FlippedBit flipped(block.field()(4, 3, 2));
-    if (is_solved) {
-      block.find_jumps();
-      block.transform_all_back();
-    }
-    EXPECT_THROW(is_solved ? void(block.sum_of_solution()) : block.solve_with_charges(), WrongBits);
+    EXPECT_THROW(is_solved ? void(block.transform_back()) : block.solve_with_charges(), WrongBits);
   }
 }
 

@@ -37,7 +37,7 @@ void send_with_flip(Moment moment, Index byte = 2000) {
     team.mesh.trace([&, sent = 0](const MeshEvent& event) mutable {
       if (event.kind == MeshEvent::Kind::sent && ++sent == 2) strike_if(Moment::as_sent);
     });
-    halo.send(fields, [&](Index j, Range rows, int) {
+    halo.send(fields, [&](Index j, Range rows) {
       for (Index k = rows.begin; k < rows.end; ++k)
         for (Index i = 0; i < settings.grid.nx; ++i) fields[kU](j, k, i) = std::sin(i * i + j * k);
       if (j == 11) strike_if(Moment::while_coded);
