@@ -88,6 +88,7 @@ double share_of_forces(const Case& settings) {
 struct Sampled {
   double cells = 0;
   double places = 0;
+  double shifted = 0;  // cells, into the walls' frame
 };
 
 Sampled sampled_in(const Box& block, const Case& settings) {
@@ -96,6 +97,8 @@ Sampled sampled_in(const Box& block, const Case& settings) {
     const double planes =
         static_cast<double>(average.heights.size()) / settings.statistics.every_steps;
     sampled.cells += planes * block.z.size() * block.x.size();
+    if (average.keeps_x && settings.flow.frame_velocity != 0)
+      sampled.shifted += planes * block.z.size() * block.x.size();
     sampled.places += planes * (average.keeps_z ? block.z.size() : 1) *
                       (average.keeps_x || average.wavenumber != 0 ? block.x.size() : 1);
   }
@@ -136,11 +139,14 @@ StepWork work_in(const Case& settings, const Layout& layout) {
   const Sampled sampled = sampled_in(block, settings);
   const double averages =
       fields * (sampled.cells * kSampledCellSeconds + sampled.places * kSampledPlaceSeconds);
+  // Whole lines are gathered to be shifted, and then sent back.
+  const double shifted =
+      2 * (fields + 1) * sampled.shifted * sizeof(Real) * (layout.in_x() - 1) / layout.in_x();
   return {.arithmetic_seconds = kShareOfTime<Real> * (sweep + solves * projection) +
                                 solves * solve.arithmetic_seconds + averages,
           .bytes = solves * (ghosts * kGhostBytes<Real> +
                              sums * totals_sent(settings) * sizeof(double) + solve.bytes) +
-                   in_x * fields * sampled.places * kSampledPlaceBytes,
+                   in_x * fields * sampled.places * kSampledPlaceBytes + shifted,
           .messages = solves * (2 * neighbours + sums + solve.messages),
           .exchanges = solves * (std::min(neighbours, 1.0) + solve.exchanges),
           .memory_bytes = sizeof(Real) * (arrays * Field<Real>::values_for(block) +

@@ -26,5 +26,18 @@ TEST(Planner, CountsTheTimeOfLocalAverages) {
   EXPECT_LT(seconds({{.keeps_x = true, .keeps_z = true, .heights = {5, 6}}}) / plain, 1.1);
 }
 
+// On this grid and layout `millrace bench` sent 2.09 MB a step more than without the average.
+TEST(Planner, CountsTheBytesOfLinesThatAnAverageShifts) {
+  Case settings;
+  settings.grid = {3.14, 0.79, 192, 96, tanh_faces(256, 1.5)};
+  settings.flow = {1e-4, 1.0, std::nullopt, 1.0, 0.054, 0.8};
+  settings.solver.precision = Precision::mixed;
+  const Layout layout =
+      Layout::even(settings.grid, 2, 2, PressureMethod::surface, Scheme::rk3_one_solve);
+  const Index plain = estimate(settings, layout, {}).bytes_per_step;
+  settings.own.edit<LocalAverageSettings>().averages = {{.keeps_x = true, .heights = {0, 256}}};
+  EXPECT_NEAR(estimate(settings, layout, {}).bytes_per_step - plain, 2.09e6, 0.2e6);
+}
+
 }  // namespace
 }  // namespace millrace
