@@ -6,6 +6,7 @@
 
 #include "base/dispatch.hpp"
 #include "base/rounder.hpp"
+#include "kernels/coding/fading_weights.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernels/coding/ghost_coding.cpp"
@@ -179,18 +180,15 @@ class PlaneCoder {
 
    private:
     static constexpr int kOrder = kDifferences[Number].in_y;
-    // The terms of 1 - (1 - fade B)^order, from the oldest plane's, and twice over so that they can
+    // From the oldest plane's, and twice over so that they can
     // turn with the ring. A message's first planes take the lower orders.
     static constexpr auto kWeights = [] {
       std::array<std::array<std::array<Real, 2 * kOrder>, kOrder + 1>, kShapes> weights{};
       for (std::size_t shape = 0; shape < kShapes; ++shape)
         for (int order = 0; order <= kOrder; ++order) {
-          double term = -1;
-          for (int n = 0; n < order; ++n) {
-            term *= -kDifferences[Number].fade[shape] * (order - n) / (n + 1);
-            for (const int end : {kOrder, 2 * kOrder})
-              weights[shape][order][end - 1 - n] = static_cast<Real>(term);
-          }
+          const auto by_age = fading_weights<Real, kOrder>(order, kDifferences[Number].fade[shape]);
+          for (int n = 0; n < 2 * kOrder; ++n)
+            weights[shape][order][2 * kOrder - 1 - n] = by_age[n % kOrder];
         }
       return weights;
     }();
