@@ -86,3 +86,29 @@ but friction holds the bulk along z, which then remembers for about 12 turnovers
 - A place's slots lie together, so a sample touches an eighth of each kilobyte. Slots outermost would be faster.
 - The budgets, spectra and higher moments of w under a wave stay withheld, as does `ww` in `statistics.h5` itself.
 - No published table of a travelling wave's stresses by phase was found to compare with.
+
+## A cheaper shift
+
+An average that keeps x made a step 1.6 times as dear. Seven signals were shifted for each cell, in sixteen lanes of doubles. The factors of the shift were found again in every round, in software quadruple precision, and the products were scalar code.
+
+A shift is linear and alike at every x, so the fields are now shifted instead, and the signals are formed afterwards. That is four lines in the flow's own precision, 32 to a transform in float. Two lines share each lane's round-off,
+so no batch mixes two fields: a faint scalar would drown beside the pressure. The three changes were not timed apart.
+
+Processor time over a plain step, with the cases at once on the same cores: 192 x 256 x 96 cells in mixed precision, a sample every ten steps, and AVX-512. Each is one run of 20 steps on a busy machine.
+
+| | 0.5.0 | Now |
+| --- | --- | --- |
+| One rank | 1.62 | 1.08, and 1.10 in another run |
+| 2 x 2 ranks | 1.58 | 1.16 |
+| MB that the average adds to a step of one of those, beside 1.2 | 6.3 | 2.1 |
+
+**On separate machines the bytes will matter most.** A long ring sends nearly every cell out and back: 3.2 bytes a point a step, or six halos. `plan` had left them out, and now counts them. If z is not kept, the rank that shifts a line
+could also form its products, and send back only their sums, which would halve that. It was not built.
+
+Planes had a like cure. A value took a variant's dispatch and four `wrap`s, and each row of a plane across x was a cold cache line. Lines are now found once, rows are fetched ahead, all threads share the work, and the sum of
+`p_before` is kept from the step before. My first fetch did nothing, since GCC deletes a function that only fetches. Three aligned planes at every step, one with Q:
+
+| | 0.5.0 | Lines, and the kept sum | With fetching |
+| --- | --- | --- | --- |
+| One rank | 1.40 | 1.135 | 1.09 |
+| 2 x 2 ranks | 1.23 | | 1.09 |
