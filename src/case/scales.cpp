@@ -19,6 +19,11 @@ namespace millrace::inline cases {
 namespace {
 
 constexpr double kFrameShareOfBulk = 0.77;
+// That is this many friction velocities at Re_tau 1000. A faster grid would outrun the walls'
+// eddies by more, which shortens the step and blurs them. So the share then falls, as far as the
+// second (journal/wall-stages.md).
+constexpr double kFastestFrameInWallUnits = 15.5;
+constexpr double kLeastFrameShareOfBulk = 0.6;
 // Turbulent Couette flow has the friction of a channel whose bulk is this part of its walls' speed.
 constexpr double kBulkLikeSliding = 0.88;
 constexpr double kLeastTurbulentSliding = 330;  // as a Reynolds number
@@ -372,7 +377,11 @@ void expect_velocities(Case& settings) {
 double automatic_frame(const Case& settings) {
   if (relief_of(settings).mean_slope != 0) return 0;
   const double walls = mean_wall_velocity(settings)[0];
-  return walls + kFrameShareOfBulk * (settings.flow.expected_bulk_velocity - walls);
+  const double bulk = settings.flow.expected_bulk_velocity - walls;
+  const double fastest = kFastestFrameInWallUnits * settings.flow.expected_friction_velocity;
+  const bool outruns = settings.flow.viscosity > 0 && kFrameShareOfBulk * std::abs(bulk) > fastest;
+  return walls + bulk * (outruns ? std::max(fastest / std::abs(bulk), kLeastFrameShareOfBulk)
+                                 : kFrameShareOfBulk);
 }
 
 }  // namespace millrace::inline cases

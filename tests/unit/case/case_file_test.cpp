@@ -108,6 +108,16 @@ TEST(CaseFile, ReynoldsNumbersSetViscosityAndForcing) {
   EXPECT_NEAR(friction.expected_bulk_velocity, 24.1, 0.2);
 }
 
+TEST(CaseFile, TheGridOutrunsTheWallsEddiesByNoMoreThanAtReTau1000) {
+  const auto frame = [](const std::string& flow) {
+    return parse(with("re_bulk = 2800", flow)).flow.frame_velocity;
+  };
+  EXPECT_EQ(frame("re_bulk = 20000"), 0.77);
+  EXPECT_NEAR(frame("re_tau = 2000"), 15.5, 1e-12);
+  EXPECT_NEAR(frame("viscosity = 8e-6\nbulk_velocity = -1"), -0.643, 0.001);
+  EXPECT_EQ(frame("re_bulk = 1e7"), 0.6);
+}
+
 TEST(Friction, BothDirectionsAgreeFromCreepingToInviscidFlow) {
   for (const double viscosity : {1e3, 1.0, 1e-2, 1e-3, 1e-6, 0.0})
     EXPECT_NEAR(bulk_velocity_for(friction_velocity_for(2, viscosity), viscosity), 2, 1e-12);
