@@ -29,6 +29,12 @@ TEST(History, OfEachReleasedFormatHasItsNumbersInTheirPlaces) {
   }
 }
 
+TEST(History, OfFormatSevenHasNoErrorAtTheWallsOfItsOwn) {
+  EXPECT_EQ(counted(7, 29).wall_error, 0);
+  EXPECT_EQ(counted(7, 29).seepage, 27);
+  EXPECT_EQ(counted(8, 30).wall_error, 29);
+}
+
 TEST(History, OfFormatSixKeepsItsRemainders) {
   std::vector<double> values(26 + 2, 5.0);
   values[0] = std::bit_cast<double>(Index{6});
