@@ -4,9 +4,10 @@
 #include <cmath>
 #include <deque>
 
-#include "analysis/observed_run.hpp"
+#include "analysis/averaged.hpp"
 #include "analysis/records/records.hpp"
 #include "analysis/statistics/budget_terms.hpp"
+#include "analysis/statistics/pressure_mean.hpp"
 #include "base/buffer.hpp"
 #include "base/vector_width.hpp"
 
@@ -124,6 +125,54 @@ TEST(SplitFlow, HasTheSameBitsOnEveryVectorWidthAndThreadCount) {
     expect_alike(reference, observed_as(&RoundedFlow::in_float, settings, 3).statistics(settings),
                  0);
   }
+}
+
+// Its lines are shifted in float, two to a transform, where the round-off of the pressure would
+// drown this scalar.
+TEST(SplitFlow, HasTheAverageAlongXOfDoubleEvenOfAFaintScalarAndOnAnyVectorsAndThreads) {
+  const Case settings = small_channel(R"(
+      [[scalars]]
+      name = "trace"
+      bottom_value = 0.0
+      top_value = 1e-9
+      noise = 1e-10
+      [statistics]
+      start_time = 0
+      every_steps = 8
+      averages = [{ keep = ["x"] }])");
+  ASSERT_NE(settings.flow.frame_velocity, 0);
+  const auto averaged = [&](Flow RoundedFlow::*form, int threads) {
+    return Averaged(settings, observed_as(form, settings, threads), 0).part.quantities;
+  };
+  const auto expected = averaged(&RoundedFlow::in_double, 1);
+  const auto found = averaged(&RoundedFlow::in_float, 1);
+  for (std::size_t n = 0; n < expected.size(); ++n) {
+    const auto [least, greatest] = std::ranges::minmax(expected[n].values);
+    for (std::size_t at = 0; at < expected[n].values.size(); ++at)
+      ASSERT_NEAR(found[n].values[at], expected[n].values[at], 1e-4 * (greatest - least)) << n;
+  }
+  for (const int bits : {128, 256, 512}) {
+    limit_vector_width(bits);
+    const auto again = averaged(&RoundedFlow::in_float, 3);
+    for (std::size_t n = 0; n < found.size(); ++n) EXPECT_EQ(again[n].values, found[n].values);
+  }
+}
+
+TEST(PressureMean, HasTheSameBitsWhetherOrNotItKeptTheLastStepsSum) {
+  const Case settings = with_records();
+  for (const Scheme scheme : {Scheme::rk3_one_solve, Scheme::rk3})
+    run_in_process(Layout::even(settings.grid, 1, 1, PressureMethod::surface, scheme), 1,
+                   [&](Team& team) {
+                     Simulation simulation(settings, team);
+                     PressureMean keeping(settings.grid, team), afresh(settings.grid, team);
+                     simulation.start();
+                     for (Index step = 0; step < 8; ++step) {
+                       simulation.advance();
+                       if (step == 4) continue;
+                       const Flow flow = simulation.flow();
+                       EXPECT_EQ(keeping.later_part(flow), afresh.own_part(flow)) << step;
+                     }
+                   });
 }
 
 // Near a wall the terms are differences of far larger sums, and the frame far outruns the flow.
