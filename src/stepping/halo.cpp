@@ -65,7 +65,8 @@ Halo<Real>::Neighbour::Neighbour(Halo& halo, Index x, Index z, Tag to, Tag from)
       in(halo, from, {x, z}, true) {}
 
 template <class Real>
-Halo<Real>::Halo(const Block& block, Index depth, const Case& settings, RestingSums<Real>& sums)
+Halo<Real>::Halo(const Block& block, Index depth, const Case& settings, RestingSums<Real>& sums,
+                 bool x_first)
     : block_(block),
       settings_(settings),
       all_sums_(sums),
@@ -92,11 +93,8 @@ Halo<Real>::Halo(const Block& block, Index depth, const Case& settings, RestingS
       continue;
     team.mesh.prepare(neighbours_.emplace_back(*this, x, z, tags[n], tags[8 - n]).rank, tags[n]);
   }
-  // With several cores, the faces across x have the link to themselves first, so that the tiles
-  // that need only those can be swept while the rest travels.
   for (Neighbour& neighbour : neighbours_)
-    if (threads > 1 && team.layout.in_x() > 1 && neighbour.part == HaloPart::all)
-      neighbour.held.resize(chunks_);
+    if (x_first && neighbour.part == HaloPart::all) neighbour.held.resize(chunks_);
   expected_.reserve(neighbours_.size());
   arrivals_.reserve(neighbours_.size() * block.box.y.size());
 }

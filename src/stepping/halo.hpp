@@ -25,7 +25,10 @@ HaloFields<Real> halo_fields(const FieldsOf<Real>& fields, const BasicView<Real>
 template <class Real>
 class Halo {
  public:
-  Halo(const Block& block, Index depth, const Case& settings, RestingSums<Real>& sums);
+  // With `x_first` the faces across x have the link to themselves at first, so that tiles that need
+  // only those can be swept while the rest travels.
+  Halo(const Block& block, Index depth, const Case& settings, RestingSums<Real>& sums,
+       bool x_first = false);
 
   // The cells of a field that sits on these faces, with its ghosts in x and z.
   Box filled(std::optional<int> face) const;

@@ -16,7 +16,8 @@ Stepper<Real>::Stepper(const Block& block, const Case& settings, const Band& ban
       check_(block.team.threads.size()),
       solver_(make_pressure_solver<Real>(block.grid, band.weight(), block.team)),
       totals_(block, settings),
-      halo_(block, depth, settings, sums_),
+      halo_(block, depth, settings, sums_,
+            block.team.threads.size() > 1 && !tiling_.needing(HaloPart::across_x).empty()),
       wall_layers_(block, settings, sums_),
       corrected_(block.grid.ny()) {
   for (int thread = 0; thread < block.team.threads.size(); ++thread)
