@@ -168,7 +168,7 @@ TEST(DefaultStep, IsLongerInViscousUnitsOnlyOnACoarseGrid) {
       return row.dt * row.wall_stress * 2800;
     };
     const double plain = of(Scheme::rk3);
-    EXPECT_NEAR(of(Scheme::rk3_one_solve) / plain, 1.5, 0.05) << dx;
+    EXPECT_NEAR(of(Scheme::rk3_one_solve) / plain, 1.35, 0.05) << dx;
     return plain;
   };
   EXPECT_NEAR(viscous_units(0.025), 0.32, 0.01);

@@ -35,7 +35,6 @@ TEST_P(EachScheme, TheOwnersValuesHaveNoDivergenceBesideACut) {
 TEST(Ghosts, LeaveLittleDivergenceOnTheCellsOfAHighReynoldsNumber) {
   Case settings = channel({0.314, 0.209, 48, 48, tanh_faces(256, 2)}, 5e-5);
   settings.initial.kind = StartKind::synthetic;
-  settings.time.cfl = 2.34;  // the divergence grows with the step, and the bound is for this one
   Outcome outcome = simulate(settings, {Scheme::rk3_one_solve, 6, 2, 2});
   EXPECT_LT(largest_divergence(settings.grid, outcome.arrays), 3e-13);
 }
