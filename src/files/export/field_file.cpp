@@ -60,7 +60,8 @@ void copy_tile(ArraySource& arrays, const std::string& name, const Tile& tile,
   for (Index j = source.y.begin; j < source.y.end; ++j)
     for (Index k = source.z.begin; k < source.z.end; ++k) {
       const std::span<const double> line(read.line(j, k), source.x.size());
-      const bool is_kept = (k - source.z.begin) % selection.z_stride == 0;
+      const bool is_kept = (j - source.y.begin) % selection.y_stride == 0 &&
+                           (k - source.z.begin) % selection.z_stride == 0;
       if (is_kept)
         for (Index i = 0; i < std::ssize(kept); ++i) kept[i] = line[i * selection.x_stride] + added;
       sum -= word_sum(line);

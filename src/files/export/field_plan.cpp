@@ -4,6 +4,7 @@
 #include <set>
 
 #include "files/slabs.hpp"
+#include "kernels/coding/exact_coding.hpp"
 
 namespace millrace::inline files {
 namespace {
@@ -30,22 +31,42 @@ std::vector<Box> places_in(const std::vector<Box>& blocks, const Selection& sele
   return places;
 }
 
+// Cuts a row of places where the bricks of its `blocks` end, since a brick is fetched and decoded
+// whole. Only a row of bricks that is too large to hold is cut further.
+std::vector<Box> cuts_of(const Box& row, const std::vector<Box>& blocks,
+                         const Selection& selection) {
+  const Box cells = selection.source_of(row), block = blocks.empty() ? cells : blocks.front();
+  const Index wanted =
+      std::min(std::max<Index>(std::ssize(blocks), 1) * kPointsFromAMachine, kMostPointsInATile);
+  const Index layers = wanted / (Bricks::kPlanes * cells.z.size() * cells.x.size());
+  const Index planes = Bricks::kPlanes * (selection.y_stride > 1 ? 1 : std::max<Index>(layers, 1));
+  const Bricks across({{0, 1}, block.z, {0, 1}});
+  std::vector<Box> cuts;
+  for (Index strip = 0; strip < (layers > 0 ? 1 : across.count()); ++strip)
+    for (Index j = block.y.begin; j < block.y.end; j += planes) {
+      const Range z = layers > 0 ? block.z : across[strip].z;
+      const Box places = selection.places_in({{j, j + planes}, z, cells.x}).intersect(row);
+      if (places.empty()) continue;
+      const Index most = kMostPointsInATile * places.size() / selection.source_of(places).size();
+      std::ranges::copy(slabs_of(places, most), std::back_inserter(cuts));
+    }
+  return cuts;
+}
+
 // The tiles of one variable over a row of blocks along x.
-std::vector<Tile> tiles_in(const Box& row, Index machines, Variable variable, Index region,
-                           const Selection& selection, Index ny) {
-  Index points = std::min(machines * kPointsFromAMachine, kMostPointsInATile) / selection.x_stride /
-                 selection.z_stride;
-  const Index plane = row.z.size() * row.x.size();
-  if (plane <= 4 * points) points = std::max(points, plane);
-  if (selection.y_stride > 1) points = std::min(points, plane);
+std::vector<Tile> tiles_in(const Box& row, const std::vector<Box>& cuts, Variable variable,
+                           Index region, const Selection& selection, Index ny) {
   std::vector<Tile> tiles;
-  for (const Box& places : slabs_of(row, points))
+  tiles.reserve(cuts.size());
+  for (const Box& places : cuts)
     tiles.push_back({variable, region, selection.source_of(places), places});
 
   const Range top{row.y.end, selection.places_of(variable, row).y.end};
   // The upper wall is not stored, but the lower one has the same zeros.
   const Index face = selection.top_face() == ny ? 0 : selection.top_face();
-  for (const Box& places : slabs_of({top, row.z, row.x}, points)) {
+  for (const Box& below : cuts) {
+    if (top.empty() || below.y.end != top.begin) continue;
+    const Box places{top, below.z, below.x};
     tiles.push_back({variable, region, selection.source_of(places), places});
     tiles.back().source.y = {face, face + 1};
   }
@@ -109,14 +130,18 @@ std::vector<Tile> tiles_of(const std::vector<Box>& regions, const Selection& sel
     for (const Range z : stretches_of(regions[region].z, held, &Box::z)) {
       for (const Range y : stretches_of(regions[region].y, held, &Box::y)) {
         const Box row{y, z, regions[region].x};
-        const auto is_in_row = [&](const Box& block) { return !block.intersect(row).empty(); };
-        const Index machines = std::max<Index>(std::ranges::count_if(held, is_in_row), 1);
+        const Box cells = selection.source_of(row);
+        std::vector<Box> in_row;
+        for (const Box& block : blocks)
+          if (!block.intersect(cells).empty() && !selection.places_in(block).empty())
+            in_row.push_back(block);
+        const std::vector<Box> cuts = cuts_of(row, in_row, selection);
         const Index group = machines_before / kMachinesAtOnce;
         for (const Variable variable : variables)
           for (Index turn = 0;
-               const Tile& tile : tiles_in(row, machines, variable, region, selection, ny))
+               const Tile& tile : tiles_in(row, cuts, variable, region, selection, ny))
             ordered[{group, turn++, index_of(variable), machines_before}] = tile;
-        machines_before += machines;
+        machines_before += std::max<Index>(std::ssize(in_row), 1);
       }
     }
   }

@@ -5,6 +5,8 @@
 #include <random>
 #include <set>
 
+#include "kernels/coding/exact_coding.hpp"
+
 namespace millrace {
 namespace {
 
@@ -21,7 +23,10 @@ TEST(FieldPlan, ThePartsTilesCoverEachVariableOnceOnAnyLayout) {
   std::mt19937 random(14);
   const auto up_to = [&](Index most) { return static_cast<Index>(random() % most) + 1; };
   for (int trial = 0; trial < 300; ++trial) {
-    const Box cells{{0, 3 + up_to(9)}, {0, 3 + up_to(9)}, {0, 3 + up_to(9)}};
+    const Index more = trial % 10 == 0 ? 100 : 1;  // for several bricks
+    const Box cells{{0, 3 + up_to(more > 1 ? 40 : 9)},
+                    {0, 3 + up_to(9 * more)},
+                    {0, 3 + up_to(9 * more * more)}};
     const auto blocks = blocks_of(cells, up_to(3), up_to(4), up_to(3));
     const Selection selection{{{up_to(2) - 1, cells.y.end + 1 - up_to(2)},
                                {up_to(2) - 1, cells.z.end},
@@ -62,11 +67,29 @@ TEST(FieldPlan, PartsOfALargeFieldAreEqualAndReadWholePlanesOfFewBlocks) {
           if (share.empty()) continue;
           machines.insert(&block);
           ASSERT_EQ(share, (Box{share.y, block.z, block.x}));
-          ASSERT_LE(share.size(), 150'000);
+          const Index layer = Bricks::kPlanes * block.z.size() * block.x.size();
+          ASSERT_LE(share.size(), std::max<Index>(layer, 150'000));
         }
       }
       EXPECT_NEAR(points, cells.size() / 64.0, 90 * 3840);
       EXPECT_LE(machines.size(), 80);
+    }
+  }
+}
+
+TEST(FieldPlan, EachBrickIsReadOnceForAVariable) {
+  const Box cells{{0, 75}, {0, 700}, {0, 1500}};
+  for (const auto& blocks : {blocks_of(cells, 1, 1, 1), blocks_of(cells, 1, 2, 2),
+                             blocks_of(cells, 1, 4, 16), blocks_of(cells, 3, 40, 1)}) {
+    for (const Selection& selection :
+         {Selection{cells, 1, 1, 1}, Selection{{{3, 70}, {9, 650}, {5, 300}}, 4, 3, 2}}) {
+      std::set<std::pair<const Box*, Index>> read;
+      for (const Tile& tile : tiles_of(regions_of({}, selection, blocks), selection, blocks,
+                                       cells.y.end, {Variable::u}))
+        for (const Box& block : blocks)
+          for (const Index brick : Bricks(block).meeting(block.intersect(tile.source)))
+            ASSERT_TRUE(read.emplace(&block, brick).second);
+      EXPECT_FALSE(read.empty());
     }
   }
 }
