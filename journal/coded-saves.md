@@ -105,6 +105,7 @@ untouched, so that could be coded while the next step waits for its join.
 
 Each brick has a checksum of its values, taken where they lie. A plain sum would miss values that have changed places, and two signs that have flipped, which are just a coder's likely faults.
 The worker decodes all of a new shard before any of it leaves the machine. In the solver that would have lengthened the pause by as much again. An unpacked shard is checked in the same way.
+A wrong code first counted only as a failed disk: a bit that was flipped in the coder held a job up for 45 s, and left no strike, nor any event if the save was routine. It now counts as a wrong fragment does. The wait remains.
 
 I also weighed letting the solver copy as before, and the worker code. The pause would stay, but the disk would hold both forms at once, and the plain one would be read and sealed in vain.
 
@@ -118,5 +119,16 @@ A lost shard of an earlier release is plain. Its rebuild codes it, finds another
 
 ## Reading
 
-A brick has 8 planes, and an export of a large grid reads two at a time. So a reader keeps the codes of the bricks that it has begun, and fetches each once. A coordinator that relays has a new reader for each request, and does not.
+A brick has 8 planes, and an export of a large grid read one or two at a time. So a reader keeps the codes of the bricks that it has begun. That failed once a layer of a block's five arrays outgrew its 6 MB,
+and each brick was still decoded for every tile. Exports now cut their tiles where bricks end. This is an export of 768 x 32 x 768 in mixed precision from 2 x 2 workers, twice each, on a busy machine.
+
+| | MB on the wire | The client's user seconds | Its memory, MB |
+| --- | --- | --- | --- |
+| 0.5.0 | 318 | 1.3 | 57 |
+| Coded, in tiles of one plane | 1,475 and 1,525 | 6.3 | 163 |
+| Coded, in tiles of bricks | 233 | 2.2 | 152 |
+
+By the code, and not measured, some reads still decode a brick several times: an export whose row of bricks has over 3 million points, a relayed part of over half a million, and a restore from slabs onto pencils.
+An aligned export reads the next bricks of v and w too, and a side view reads a whole brick for each line.
+
 Packs used to fetch values and lay them out again. They now fetch a shard's bytes. A takeover sends one coded brick in each message.
