@@ -53,7 +53,7 @@ struct ProtectResult {
   std::vector<Damage> damage;    // as it was found, even if it has been written again
   std::vector<NodeName> sound;   // checked, or written durably
   std::vector<NodeName> failed;  // out of reach, or damaged or missing and not written again
-  bool has_slipped = false;      // this machine computed a wrong fragment, which went nowhere
+  bool has_slipped = false;      // this machine computed a wrong copy, which went nowhere
   Bytes manifest;                // that the task was to read; empty if the disk has none
   // Their fragments are as they were stored. Too few copies were at hand to tell if they are right.
   std::vector<NodeName> unverified;

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/wrong_bits.hpp"
 #include "saving/coded_shard.hpp"
 #include "saving/copy_file.hpp"
 #include "saving/dataset_reader.hpp"
@@ -568,6 +569,7 @@ ProtectResult run_protection(const Home& home, const ProtectTask& task, const st
     result.culprit = home.name;
     result.failed = {home.name};
     if (dynamic_cast<const NoRoom*>(&error) != nullptr) result.full = {home.name};
+    if (dynamic_cast<const WrongBits*>(&error) != nullptr) result.has_slipped = true;
   }
   if (stop.stop_requested() && !result.error.empty()) {
     result.error = "the task was cancelled";

@@ -125,6 +125,7 @@ TEST(CodedShards, OneThatWasCodedWronglyIsNeitherProtectedNorRead) {
     const ProtectResult result = cluster.protect(id, record);
     EXPECT_THAT(result.error, HasSubstr("wrong bits")) << place;
     EXPECT_EQ(result.culprit, owner);
+    EXPECT_TRUE(result.has_slipped);
     for (const auto& [node, copy] : copies_of(id, record))
       EXPECT_FALSE(std::filesystem::exists(cluster.path_of(node, copy)));
 

@@ -71,7 +71,7 @@ void take_slip(Cluster& cluster, const Worker& worker, const ProtectResult& resu
   if (!result.has_slipped || has_strike(worker, strike)) return;
   if (Job* const job = find(cluster.jobs, result.dataset.job))
     tell(cluster, *job, "machine",
-         fmt::format("{} gave wrong bits: it computed a wrong fragment of {}, which was not stored",
+         fmt::format("{} gave wrong bits: it computed a wrong copy of {}, which was not stored",
                      worker.name(), result.dataset.text()));
   add_strike(cluster, worker.name(), strike);
 }

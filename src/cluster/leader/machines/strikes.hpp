@@ -10,7 +10,7 @@ namespace millrace::leader {
 
 // Each attempt counts once. Nothing happens unless `name` is a listed worker's.
 void add_strike(Cluster& cluster, const NodeName& name, const Strike& strike);
-// If the worker says that it computed a wrong fragment. Each step of a job counts once.
+// If the worker says that it computed a wrong code or fragment. Each step of a job counts once.
 void take_slip(Cluster& cluster, const Worker& worker, const ProtectResult& result);
 void withdraw_strike(Cluster& cluster, const NodeName& name, const AttemptId& attempt);
 // Blames the end that has had more of them, or else the sender.
