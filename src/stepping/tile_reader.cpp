@@ -95,6 +95,22 @@ void TileReader<Real>::guess(Index j) {
 }
 
 template <class Real>
+void TileReader<Real>::check_again() {
+  const BasicView<Real>& like = sheets_.fields->p;
+  const Range planes = sheets_.course.planes_and_ghosts(0);
+  for (Input& input : inputs()) {
+    for (Index j = planes.begin; j < planes.end; ++j) {
+      const auto bits = [&](const Box& box) {
+        return bit_sum(input.first + j * like.stride_y + box.z.begin * like.stride_z + box.x.begin,
+                       box.x.size(), box.z.size(), like.stride_z);
+      };
+      const BitSum<Real> inner = bits(input.frame.own);
+      input.found[j + 1] = {inner, bits(input.frame.whole) - inner};
+    }
+  }
+}
+
+template <class Real>
 void TileReader<Real>::end_tile() {
   for (const Input& input : inputs())
     check_.after_reading(*input.sums, sheets_.tile, input.found, thread_);

@@ -17,6 +17,8 @@ class TileReader {
   void begin_strip();
   // Plane j of the fields, and the guesses of the pressure in the plane below.
   void read(Index j);
+  // After a part that has read only some of the rows of its planes.
+  void check_again();
   // A flipped bit stays flipped, so it is each plane's last reading that counts.
   void end_tile();
 

@@ -112,6 +112,27 @@ void TileResults<Real>::deliver(Index j) {
   check_.after_delivery(bits, thread_);
 }
 
+template <class Real>
+void TileResults<Real>::withdraw(const TilePart& part) {
+  finish_deliveries();
+  const SweepFields<Real>& fields = *sheets_.fields;
+  const Tile& tile = sheets_.tile;
+  const Box block = fields.delivery.divergence.box;
+  const Range rows{tile.z.begin + part.rows.begin, tile.z.begin + part.rows.end};
+  DeliveredBits<Real> less;
+  for (Index j = part.planes.begin; j < part.planes.end; ++j) {
+    const auto bits = [&](const BasicView<Real>& array, bool far_x, bool far_z) {
+      return bit_sum(&array(j, rows.begin, tile.x.begin), tile.x.size() + (far_x ? 1 : 0),
+                     rows.size() + (far_z ? 1 : 0), array.stride_z);
+    };
+    less.divergence -= bits(fields.delivery.divergence, false, false);
+    for (Index field = 0; field < sheets_.carried.back().fields.end; ++field)
+      less.fields -= bits(fields.next[field], field == kU && tile.x.end == block.x.end,
+                          field == kW && rows.end == block.z.end);
+  }
+  check_.after_delivery(less, thread_);
+}
+
 template class TileResults<double>;
 template class TileResults<float>;
 

@@ -17,6 +17,8 @@ class TileResults {
   void after_advance(int stage, Index j, bool waits);
   void once_final(int stage, Index j);
   void deliver(Index j);
+  // Takes back the sums of what has been delivered there, before that is delivered again.
+  void withdraw(const TilePart& part);
 
  private:
   void measure(Index j, Patch own);

@@ -3,10 +3,9 @@
 
 #include "kernels/flow/fetcher.hpp"
 #include "physics/fields.hpp"
-#include "stepping/course.hpp"
 #include "stepping/sheet_pool.hpp"
-#include "stepping/sweep_tables.hpp"
 #include "stepping/term_kernels.hpp"
+#include "stepping/tile_parts.hpp"
 
 namespace millrace::inline stepping {
 
@@ -70,6 +69,7 @@ class TileSheets {
   const Index ny;
   const SweepFields<Real>* fields = nullptr;
   Tile tile;
+  TileParts parts{tables};
   Course course;
   Ledger<Real> ledger;
   Fetcher fetcher;

@@ -166,6 +166,7 @@ bool TileStage<Real>::search(Index j, const RoomWeights& room) {
   const Range rows =
       flag_fast_cells(sheets_.velocity().level(number_).around(j),
                       weights().fastest_explicit_v[j + 1], room, patch_, search_, flags);
+  sheets_.parts.note_fast(j + 1, rows);
   return !rows.empty();
 }
 

@@ -2,8 +2,9 @@
 //
 // The pass goes up the tile, with each stage a plane behind the last, so that the velocities in
 // between live only in the cache. Where planes are joined by an implicit solve, the next stage
-// waits for the whole system. Each stage covers one cell less on every side than the one before, so
-// tiles repeat a little of each other's work, and need nothing from each other.
+// waits for the whole system, so the walls' layers are swept in strips (TileParts). Each stage
+// covers one cell less on every side than the one before, so tiles repeat a little of each other's
+// work, and need nothing from each other.
 #pragma once
 
 #include "stepping/tile_reader.hpp"
