@@ -24,7 +24,7 @@ void GroundSweep<Real>::hold(int stage, Index j, const TermSheets<Real>& sheets,
   const std::array per_length{spacing.per_dx, spacing.per_gap, spacing.per_dz};
   for (int c = 0; c < kComponents && stage + 1 == std::ssize(tables_.plan.stages); ++c)
     holding.seepage[c] = seepage_time(tables_.band, task.stage, task.dt, c, j) * per_length[c];
-  diagonals_.values = space_.data() + kMargin;
+  diagonals_.values = space_.data() - patch.whole_rows().begin;
   hold_to_ground(holding, sheets, next, diagonals_, patch, ledger);
 }
 

@@ -9,7 +9,8 @@ void ImplicitSolve<Real>::eliminate(const ImplicitSystem<Real>& system,
   EliminatedPlane<Real> below;
   if (j > system.planes.begin) below = {&system.rows[j - 1], backs_[j - 1]};
   const Sheet<Real> space = pool_.take();
-  backs_[j] = {&flags_[(j - system.planes.begin) * system.patch.rows.size()], space - kMargin};
+  backs_[j] = {&flags_[(j - system.planes.begin) * system.patch.rows.size()],
+               space + pool_.to_first()};
   eliminate_plane(plane_of(system, j), excess, below, backs_[j], ledger_);
   if (backs_[j].count == 0) pool_.give_back(space);
 }
@@ -22,7 +23,7 @@ void ImplicitSolve<Real>::substitute(const ImplicitSystem<Real>& system, Index j
   ImplicitPlane<Real> plane = plane_of(system, j);
   if (!in_band && j + 1 == system.planes.end) plane.next.above = nullptr;
   substitute_plane(plane, backs, ledger_);
-  if (backs.count > 0) pool_.give_back(backs.values + kMargin);
+  if (backs.count > 0) pool_.give_back(backs.values - pool_.to_first());
 }
 
 template class ImplicitSolve<double>;

@@ -13,17 +13,18 @@ namespace millrace::inline stepping {
 template <class Real>
 class SheetPool {
  public:
-  // For so many sheets with `largest` values in each slot, or twice as many of half that size.
+  // For so many sheets, with up to `largest` values in each slot.
   SheetPool(Index sheets, Index slots, Index largest)
       : slots_(slots),
         buffer_(ceil_div(sheets, kSlotValues<Real> / space_for(largest)) * slots *
                 kSlotValues<Real>) {
-    free_.reserve(2 * sheets);
+    free_.reserve(sheets);
   }
 
-  // While none is taken.
-  void resize_sheets(Index values) {
-    space_ = space_for(values);
+  // While none is taken. The sheets will hold that patch's whole rows.
+  void shape_sheets(Patch patch) {
+    space_ = space_for(patch.whole_rows().size());
+    origin_ = kVectorValues<Real> - patch.whole_rows().begin;
     free_.clear();
     unused_ = 0;
   }
@@ -35,6 +36,8 @@ class SheetPool {
   }
   void give_back(Sheet<Real> sheet) { free_.push_back(sheet); }
   Index slots() const { return slots_; }
+  // From a sheet to its first whole row, for a use that needs no rows.
+  Index to_first() const { return kVectorValues<Real> - origin_; }
 
  private:
   // A kernel reads a vector past each end.
@@ -45,13 +48,14 @@ class SheetPool {
   Sheet<Real> take_unused() {
     const Index together = kSlotValues<Real> / space_, n = unused_++;
     return buffer_.data() + n / together * slots_ * kSlotValues<Real> + n % together * space_ +
-           kVectorValues<Real> + kMargin;
+           origin_;
   }
 
   Index slots_;
   BufferOf<Real> buffer_;
   std::vector<Sheet<Real>> free_;
   Index space_ = 0;   // of a slot
+  Index origin_ = 0;  // the place in that of the tile's first cell
   Index unused_ = 0;  // the first sheet that has not been taken
 };
 
@@ -65,9 +69,8 @@ class SheetQueue {
  public:
   struct Use {
     Range planes;
-    Patch written;  // in each of them, by this strip
-    Box retired;    // the planes and rows that a kernel retires, in any strip
-    bool is_last;   // of the strips; until then it keeps its sheets
+    Patch written;  // in each of them
+    Box retired;    // the planes and rows that a kernel retires
   };
 
   SheetQueue(SheetPool<Real>& pool, Ledger<Real>& ledger, Index ny)
@@ -76,8 +79,6 @@ class SheetQueue {
   void begin(const Use& use) {
     use_ = use;
     unreleased_ = use.planes.begin;
-    const Range rows = use.written.rows;
-    has_margin_ = !rows.empty() && rows.intersect(use.retired.z) != rows;
   }
   // For a kernel to write.
   Sheet<Real> take(Index j) {
@@ -113,13 +114,12 @@ class SheetQueue {
     const Patch& all = use_.written;
     if (!use_.retired.y.contains(j)) {
       ledger_.enter(-bits(j, all));
-    } else if (has_margin_) {
+    } else {
       const Range before{all.rows.begin, use_.retired.z.begin};
       const Range after{use_.retired.z.end, all.rows.end};
-      for (const Range margin : {before, after})
-        ledger_.enter(-bits(j, all.with_rows(margin.intersect(all.rows))));
+      for (const Range margin : {before, after}) ledger_.enter(-bits(j, all.with_rows(margin)));
     }
-    if (use_.is_last) pool_.give_back(std::exchange(sheets_[j + 1], nullptr));
+    pool_.give_back(std::exchange(sheets_[j + 1], nullptr));
   }
 
   SheetPool<Real>& pool_;
@@ -127,8 +127,7 @@ class SheetQueue {
   std::vector<Sheet<Real>> sheets_;  // null where it holds none
   std::vector<std::uint8_t> pinned_;
   Use use_{};
-  bool has_margin_ = false;  // whether some rows that were written are not a kernel's to retire
-  Index unreleased_ = 0;     // the lowest such plane, but for those that are pinned
+  Index unreleased_ = 0;  // the lowest such plane, but for those that are pinned
 };
 
 }  // namespace millrace::inline stepping

@@ -18,14 +18,11 @@ std::size_t SweepCheck<Real>::place_of(const BasicView<Real>& array) const {
 }
 
 template <class Real>
-void SweepCheck<Real>::after_reading(const ArraySums<Real>& sums, const Tile& tile,
-                                     std::span<const FramedBits<Real>> found, int thread) {
+void SweepCheck<Real>::after_reading(const ArraySums<Real>& sums, const Tile& tile, Index j,
+                                     FramedBits<Real> found, int thread) {
   Tally& tally = tallies_[thread];
-  BitSum<Real>& cells = tally.cells[place_of(sums.view())];
-  for (Index j = sums.planes().begin; const FramedBits<Real>& plane : found) {
-    cells += plane.inner;
-    if (plane.frame != sums.rim(j++, tile)) tally.damaged = &sums;
-  }
+  tally.cells[place_of(sums.view())] += found.inner;
+  if (found.frame != sums.rim(j, tile)) tally.damaged = &sums;
 }
 
 template <class Real>

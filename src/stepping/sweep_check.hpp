@@ -21,9 +21,9 @@ class SweepCheck {
     return *inputs_[place_of(array)];
   }
 
-  // What a tile found in each plane of an input, from -1 to ny, as it read that for the last time.
-  void after_reading(const ArraySums<Real>& sums, const Tile& tile,
-                     std::span<const FramedBits<Real>> found, int thread);
+  // What a tile found in plane j of an input, for each j from -1 to ny.
+  void after_reading(const ArraySums<Real>& sums, const Tile& tile, Index j, FramedBits<Real> found,
+                     int thread);
   void after_delivery(DeliveredBits<Real> bits, int thread) {
     tallies_[thread].delivered.add(bits);
   }

@@ -409,7 +409,7 @@ void add_term(const terms::Plane& plane, const TermSheets<Real>& sheets, double 
               const TermResults<Real>& next, Patch patch, Ledger<Real>& ledger) {
   const auto add = [&](const auto& local) {
     for_each_force(local, sheets, patch, [&](int c, Index row, Index i, double force) {
-      ledger.add(next.velocity[c * kSlotValues<Real> + patch.places[row] + i],
+      ledger.add(next.velocity[c * kSlotValues<Real> + patch.place(row) + i],
                  static_cast<Real>(step * force));
     });
   };
@@ -453,7 +453,7 @@ void sum_work(std::span<const terms::Plane> planes, const TermSheets<Real>& shee
     for_each_force(local, sheets, own, [&](int c, Index row, Index i, double force) {
       groups[row / kRowsInGroup].of_forces +=
           dy * force *
-          (mean.of(c) + sheets.velocity.here[c * kSlotValues<Real> + own.places[row] + i]);
+          (mean.of(c) + sheets.velocity.here[c * kSlotValues<Real> + own.place(row) + i]);
     });
   };
   const auto is_foreign = []<class Plane>(const Plane& plane) {

@@ -10,15 +10,13 @@ TileReader<Real>::TileReader(TileSheets<Real>& sheets, SweepCheck<Real>& check, 
     : sheets_(sheets),
       check_(check),
       thread_(thread),
-      inputs_(sheets.tables.means[0].fields() * (sheets.depth() == kMostStages ? 1 : 2)) {
-  for (Input& input : inputs_) input.found.resize(sheets.ny + 2);
-}
+      inputs_(sheets.tables.means[0].fields() * (sheets.depth() == kMostStages ? 1 : 2)) {}
 
 template <class Real>
 void TileReader<Real>::begin_tile() {
   const SweepFields<Real>& fields = *sheets_.fields;
   Fetcher& fetcher = sheets_.fetcher;
-  fetcher.begin(fields.p, with_margins(sheets_.whole_tile().cells));
+  fetcher.begin(fields.p, sheets_.patch(0).rows, sheets_.patch(0).cells);
   count_ = 0;
   for (int n = sheets_.first_level(); n <= 0; ++n)
     for (Carried<Real>& own : sheets_.carried)
@@ -26,14 +24,13 @@ void TileReader<Real>::begin_tile() {
         add_input((n < 0 ? fields.older : fields.now)[field], own.level(n),
                   field - own.fields.begin);
   for (const Real* pressure : sheets_.pressures(-1).first) fetcher.add_array(pressure);
-  fetcher.spread_over(sheets_.stages());
 }
 
 template <class Real>
 void TileReader<Real>::add_input(const BasicView<Real>& array, SheetQueue<Real>& level,
                                  Index slot) {
   const Tile& tile = sheets_.tile;
-  const Patch own = sheets_.whole_tile();
+  const Patch own = sheets_.own;
   Input& input = inputs_.at(count_++);
   input.sums = &check_.sums_of(array);
   input.first = &array(0, tile.z.begin, tile.x.begin);
@@ -51,34 +48,16 @@ void TileReader<Real>::add_input(const BasicView<Real>& array, SheetQueue<Real>&
 }
 
 template <class Real>
-void TileReader<Real>::begin_part() {
-  const Range planes = sheets_.course.planes_and_ghosts(0);
-  for (Input& input : inputs())
-    std::fill_n(&input.found[planes.begin + 1], planes.size(), FramedBits<Real>{});
-}
-
-template <class Real>
-void TileReader<Real>::begin_strip() {
-  const Course& course = sheets_.course;
-  rows_ = course.patch(0);
-  rows_of_pressure_ = course.patch_of_pressure(1);
-  planes_of_pressure_ = sheets_.stages() > 0 ? course.planes_of_pressure(1) : Range{};
-  if (course.part().strip > 0)
-    sheets_.fetcher.aim(course.planes_and_ghosts(0), course.rows_read_next());
-}
-
-template <class Real>
 void TileReader<Real>::read(Index j) {
   const BasicView<Real>& like = sheets_.fields->p;
   for (Input& input : inputs()) {
     const Sheet<Real> to = input.level->take(j) + input.slot * kSlotValues<Real>;
     const FramedBits<Real> bits = copy_rows(input.first + j * like.stride_y, like.stride_z,
-                                            input.frame, to, rows_, sheets_.ledger);
-    input.found[j + 1].inner += bits.inner;
-    input.found[j + 1].frame += bits.frame;
+                                            input.frame, to, sheets_.patch(0), sheets_.ledger);
+    check_.after_reading(*input.sums, sheets_.tile, j, bits, thread_);
   }
-  if (planes_of_pressure_.contains(j - 1)) guess(j - 1);
-  if (sheets_.course.part().strip == 0) sheets_.fetcher.aim({j + 1, j + 2}, rows_.rows);
+  if (j > 0 && sheets_.stages() > 0) guess(j - 1);
+  sheets_.fetcher.aim(j + 1);
 }
 
 template <class Real>
@@ -90,30 +69,8 @@ void TileReader<Real>::guess(Index j) {
     to[stage] = sheets_.guesses[stage].take(j);
   }
   guess_pressures<Real>(sheets_.pressures(j), std::span(guesses).first(sheets_.stages()),
-                        sheets_.tables.curvature_weights(j), to.data(), rows_of_pressure_,
-                        sheets_.ledger);
-}
-
-template <class Real>
-void TileReader<Real>::check_again() {
-  const BasicView<Real>& like = sheets_.fields->p;
-  const Range planes = sheets_.course.planes_and_ghosts(0);
-  for (Input& input : inputs()) {
-    for (Index j = planes.begin; j < planes.end; ++j) {
-      const auto bits = [&](const Box& box) {
-        return bit_sum(input.first + j * like.stride_y + box.z.begin * like.stride_z + box.x.begin,
-                       box.x.size(), box.z.size(), like.stride_z);
-      };
-      const BitSum<Real> inner = bits(input.frame.own);
-      input.found[j + 1] = {inner, bits(input.frame.whole) - inner};
-    }
-  }
-}
-
-template <class Real>
-void TileReader<Real>::end_tile() {
-  for (const Input& input : inputs())
-    check_.after_reading(*input.sums, sheets_.tile, input.found, thread_);
+                        sheets_.tables.curvature_weights(j), to.data(),
+                        sheets_.patch_of_pressure(1), sheets_.ledger);
 }
 
 template class TileReader<double>;

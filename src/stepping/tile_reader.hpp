@@ -13,14 +13,8 @@ class TileReader {
   TileReader(TileSheets<Real>& sheets, SweepCheck<Real>& check, int thread);
 
   void begin_tile();
-  void begin_part();
-  void begin_strip();
   // Plane j of the fields, and the guesses of the pressure in the plane below.
   void read(Index j);
-  // After a part that has read only some of the rows of its planes.
-  void check_again();
-  // A flipped bit stays flipped, so it is each plane's last reading that counts.
-  void end_tile();
 
  private:
   struct Input {
@@ -29,7 +23,6 @@ class TileReader {
     SheetQueue<Real>* level = nullptr;
     Index slot = 0;
     Frame<Real> frame;
-    std::vector<FramedBits<Real>> found;  // from plane -1
   };
 
   void add_input(const BasicView<Real>& array, SheetQueue<Real>& level, Index slot);
@@ -41,9 +34,6 @@ class TileReader {
   const int thread_;
   std::vector<Input> inputs_;
   std::size_t count_ = 0;  // of those that this sweep has
-  // Of this strip.
-  Patch rows_, rows_of_pressure_;
-  Range planes_of_pressure_;
 };
 
 }  // namespace millrace::inline stepping

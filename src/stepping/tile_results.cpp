@@ -10,11 +10,10 @@ bool TileResults<Real>::measures_bends(int stage, Index j, const Carried<Real>& 
 
 template <class Real>
 void TileResults<Real>::after_advance(int stage, Index j, bool waits) {
-  if (!is_own(j)) return;
-  if (stage == 0) measure(j, sheets_.course.own(1));
+  if (stage == 0) measure(j);
   for (Carried<Real>& own : sheets_.carried) {
     if (!waits || !measures_bends(stage, j, own)) continue;
-    const Patch rows = sheets_.course.own(sheets_.stages());
+    const Patch rows = sheets_.own;
     own.older_of(stage).pin(j, rows);
     if (stage + 1 == sheets_.stages()) own.level(stage).pin(j, rows);
   }
@@ -24,8 +23,8 @@ template <class Real>
 void TileResults<Real>::once_final(int stage, Index j) {
   SweepTables& tables = sheets_.tables;
   for (Carried<Real>& own : sheets_.carried) {
-    if (!is_own(j) || !measures_bends(stage, j, own)) continue;
-    const Patch rows = sheets_.course.own(sheets_.stages());
+    if (!measures_bends(stage, j, own)) continue;
+    const Patch rows = sheets_.own;
     const Stage& second = own.weights[stage].stages[j];
     const BendSheets<Real> bends{own.older_of(stage)[j], own.level(stage)[j],
                                  own.level(stage + 1)[j], bend_on_first(second),
@@ -41,21 +40,23 @@ void TileResults<Real>::once_final(int stage, Index j) {
 }
 
 template <class Real>
-void TileResults<Real>::measure(Index j, Patch own) {
+void TileResults<Real>::measure(Index j) {
+  const Patch own = sheets_.own;
   SweepTables& tables = sheets_.tables;
   if (!tables.plan.measures) return;
   measure_plane(sheets_.velocity().level(0).around(j), tables.means[0].around(j),
                 tables.spacings[j], j == 0, j + 1 == sheets_.ny, own,
                 tables.measures.of(sheets_.tile, j));
-  if (tables.measures_work()) measure_work(j, own);
+  if (tables.measures_work()) measure_work(j);
 }
 
 template <class Real>
-void TileResults<Real>::measure_work(Index j, Patch own) {
+void TileResults<Real>::measure_work(Index j) {
+  const Patch own = sheets_.own;
   SweepTables& tables = sheets_.tables;
   CellWork* groups = tables.work.of(sheets_.tile, j);
   const double frame = tables.flow.frame_velocity;
-  std::fill_n(groups + groups_of(own).begin, groups_of(own).size(), CellWork{});
+  std::fill_n(groups, groups_of(own).size(), CellWork{});
   if (tables.equations.has_forces && !tables.measured_forces[j].empty()) {
     const Horizontal mean = tables.means[0].at(j);
     const TermSheets<Real> inputs = sheets_.term_sheets(0, j);
@@ -73,7 +74,7 @@ void TileResults<Real>::measure_work(Index j, Patch own) {
     for (const int c : {kU, kW}) {
       const MeanProfile& mean = tables.means[0][c];
       for (Index row = own.rows.begin; row < own.rows.end; ++row) {
-        const Index line = c * kSlotValues<Real> + own.places[row];
+        const Index line = c * kSlotValues<Real> + own.place(row);
         for (Index i = 0; i < own.cells.end; ++i) {
           const double inside = mean[j] + velocity[j][line + i];
           const double ghost = mean[wall.beyond] + velocity[wall.beyond][line + i];
@@ -88,17 +89,16 @@ void TileResults<Real>::measure_work(Index j, Patch own) {
 template <class Real>
 void TileResults<Real>::deliver(Index j) {
   SweepTables& tables = sheets_.tables;
-  const Patch own = sheets_.course.delivered();
-  if (!is_own(j) || own.rows.empty()) return;
+  const Patch own = sheets_.own;
   const int last = sheets_.stages();
-  if (last == 0) measure(j, own);
+  if (last == 0) measure(j);
   if (!tables.plan.delivers) return;
 
   const Tile& tile = sheets_.tile;
   const Box box{{j, j + 1}, tile.z, tile.x};
   Delivery<Real> delivery = sheets_.fields->delivery;
   delivery.ends_x = tile.x.end == delivery.divergence.box.x.end;
-  delivery.ends_z = tile.z.begin + own.rows.end == delivery.divergence.box.z.end;
+  delivery.ends_z = tile.z.end == delivery.divergence.box.z.end;
   delivery.share_of_v *= tables.undamped_part(j);
   for (BasicView<Real>& field : delivery.velocity) field = field.sub(box);
   delivery.divergence = delivery.divergence.sub(box);
@@ -110,27 +110,6 @@ void TileResults<Real>::deliver(Index j) {
                                   sheets_.fields->next[scalar.fields.begin].sub(box),
                                   scalar.scalar->surveys.of(tile, j), sheets_.ledger);
   check_.after_delivery(bits, thread_);
-}
-
-template <class Real>
-void TileResults<Real>::withdraw(const TilePart& part) {
-  finish_deliveries();
-  const SweepFields<Real>& fields = *sheets_.fields;
-  const Tile& tile = sheets_.tile;
-  const Box block = fields.delivery.divergence.box;
-  const Range rows{tile.z.begin + part.rows.begin, tile.z.begin + part.rows.end};
-  DeliveredBits<Real> less;
-  for (Index j = part.planes.begin; j < part.planes.end; ++j) {
-    const auto bits = [&](const BasicView<Real>& array, bool far_x, bool far_z) {
-      return bit_sum(&array(j, rows.begin, tile.x.begin), tile.x.size() + (far_x ? 1 : 0),
-                     rows.size() + (far_z ? 1 : 0), array.stride_z);
-    };
-    less.divergence -= bits(fields.delivery.divergence, false, false);
-    for (Index field = 0; field < sheets_.carried.back().fields.end; ++field)
-      less.fields -= bits(fields.next[field], field == kU && tile.x.end == block.x.end,
-                          field == kW && rows.end == block.z.end);
-  }
-  check_.after_delivery(less, thread_);
 }
 
 template class TileResults<double>;

@@ -6,7 +6,7 @@
 
 namespace millrace::inline stepping {
 
-// For one thread. Each call does nothing in a plane that is not the part's own.
+// For one thread.
 template <class Real>
 class TileResults {
  public:
@@ -17,14 +17,11 @@ class TileResults {
   void after_advance(int stage, Index j, bool waits);
   void once_final(int stage, Index j);
   void deliver(Index j);
-  // Takes back the sums of what has been delivered there, before that is delivered again.
-  void withdraw(const TilePart& part);
 
  private:
-  void measure(Index j, Patch own);
-  void measure_work(Index j, Patch own);
+  void measure(Index j);
+  void measure_work(Index j);
   bool measures_bends(int stage, Index j, const Carried<Real>& own) const;
-  bool is_own(Index j) const { return sheets_.course.part().planes.contains(j); }
 
   TileSheets<Real>& sheets_;
   SweepCheck<Real>& check_;

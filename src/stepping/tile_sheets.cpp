@@ -59,60 +59,42 @@ template <class Real>
 void TileSheets<Real>::begin_tile(const SweepFields<Real>& of_sweep, const Tile& given) {
   fields = &of_sweep;
   tile = given;
-  own_ = {{0, tile.z.size()},
-          {0, tile.x.size()},
-          round_up(with_margins(tile.x).size(), chunk_values<Real>()),
-          &places_[0]};
-}
-
-template <class Real>
-void TileSheets<Real>::begin_part(const TilePart& part) {
-  course = {part, stages(), depth_, ny, own_};
-  const Range rows = course.all_rows(0);
-  const Index held = course.rows_held();
-  for (Index row = rows.begin - 1; row <= rows.end; ++row)
-    places_[row] = wrap(row - rows.begin, held) * own_.width;
-  for (SheetPool<Real>* pool : {&of_three_, &of_one_}) pool->resize_sheets(held * own_.width);
+  own = {{0, tile.z.size()},
+         {0, tile.x.size()},
+         round_up(with_margins(tile.x).size(), chunk_values<Real>())};
+  for (SheetPool<Real>* pool : {&of_three_, &of_one_}) pool->shape_sheets(patch(0));
+  for (int n = first_level(); n <= stages(); ++n)
+    for (Carried<Real>& field : carried)
+      field.level(n).begin({{-1, ny + 1}, patch(n), retired_of(n)});
+  for (int stage = 0; stage < stages(); ++stage) {
+    const Patch retired =
+        tables.plan.stages[stage].relaxes() ? patch_of_pressure(stage + 1) : patch(stage + 1);
+    guesses[stage].begin({{0, ny}, patch_of_pressure(1), {{0, ny}, retired.rows}});
+  }
 }
 
 // A level's last reader is the stage that has it for its `older`, the third stage, or the delivery.
 template <class Real>
 Box TileSheets<Real>::retired_of(int level) const {
-  if (level == stages())
-    return tables.plan.delivers ? Box{course.part().planes, course.part().rows} : Box{};
+  if (level == stages()) return tables.plan.delivers ? Box{{0, ny}, own.rows} : Box{};
   const int stage = level + 1 == kMostStages ? level : level + 1;
   if (stage >= stages()) return {};
-  return {course.planes(stage + 1), course.all_rows(stage + 1)};
-}
-
-template <class Real>
-void TileSheets<Real>::begin_strip() {
-  const bool is_last = course.is_last_strip();
-  for (int n = first_level(); n <= stages(); ++n)
-    for (Carried<Real>& own : carried)
-      own.level(n).begin({course.planes_and_ghosts(n), course.patch(n), retired_of(n), is_last});
-  for (int stage = 0; stage < stages(); ++stage) {
-    Box retired{course.planes(stage + 1), course.all_rows(stage + 1)};
-    if (tables.plan.stages[stage].relaxes())
-      retired = {course.planes_of_pressure(stage + 1), {retired.z.begin - 1, retired.z.end}};
-    guesses[stage].begin(
-        {course.planes_of_pressure(1), course.patch_of_pressure(1), retired, is_last});
-  }
+  return {{0, ny}, patch(stage + 1).rows};
 }
 
 template <class Real>
 void TileSheets<Real>::release_after(int stage, Index j) {
-  for (Carried<Real>& own : carried) {
-    if (stage + 1 >= stages()) own.level(stage).release_below(j);
-    if (stage < stages() && stage > first_level()) own.level(stage - 1).release_below(j);
+  for (Carried<Real>& field : carried) {
+    if (stage + 1 >= stages()) field.level(stage).release_below(j);
+    if (stage < stages() && stage > first_level()) field.level(stage - 1).release_below(j);
   }
   if (stage < stages()) guesses[stage].release_below(j);
 }
 
 template <class Real>
-void TileSheets<Real>::end_strip() {
+void TileSheets<Real>::end_tile() {
   for (int n = first_level(); n <= stages(); ++n)
-    for (Carried<Real>& own : carried) own.level(n).release_all();
+    for (Carried<Real>& field : carried) field.level(n).release_all();
   for (int stage = 0; stage < stages(); ++stage) guesses[stage].release_all();
 }
 

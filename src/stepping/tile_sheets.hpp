@@ -1,11 +1,15 @@
 // What the parts of one thread's sweep share: where it is, and its sheets.
+//
+// A *level* is what goes into the stage with its number, or comes out of the last. Each covers one
+// cell less on every side than the one before, so that the last covers just the tile and its far
+// faces.
 #pragma once
 
 #include "kernels/flow/fetcher.hpp"
 #include "physics/fields.hpp"
 #include "stepping/sheet_pool.hpp"
+#include "stepping/sweep_tables.hpp"
 #include "stepping/term_kernels.hpp"
-#include "stepping/tile_parts.hpp"
 
 namespace millrace::inline stepping {
 
@@ -47,19 +51,24 @@ class TileSheets {
   TileSheets(const TileSheets&) = delete;
 
   void begin_tile(const SweepFields<Real>& of_sweep, const Tile& given);
-  void begin_part(const TilePart& part);
-  void begin_strip();
   // Releases what is no longer needed once a stage has been through plane j, or the delivery has.
   void release_after(int stage, Index j);
-  void end_strip();
+  void end_tile();
 
   int stages() const { return static_cast<int>(tables.plan.stages.size()); }
   Index depth() const { return depth_; }
   Index most_rows() const { return most_rows_; }
   // The lowest level.
   int first_level() const { return stages() > 0 && tables.plan.stages[0].has_older() ? -1 : 0; }
-  // All the tile's own cells.
-  Patch whole_tile() const { return own_; }
+  Patch patch(int level) const {
+    const Index margin = level <= 0 ? depth_ : stages() - level;
+    return {with_margins(own.rows, margin), with_margins(own.cells, margin), own.width};
+  }
+  // The same from a row further behind, as the stage that writes that level reads its pressure.
+  Patch patch_of_pressure(int level) const {
+    const Patch written = patch(level);
+    return written.with_rows({written.rows.begin - 1, written.rows.end});
+  }
   Carried<Real>& velocity() { return carried.front(); }
   std::span<Carried<Real>> scalars() { return std::span(carried).subspan(1); }
   PressurePlanes<Real> pressures(Index j) const;
@@ -69,8 +78,7 @@ class TileSheets {
   const Index ny;
   const SweepFields<Real>* fields = nullptr;
   Tile tile;
-  TileParts parts{tables};
-  Course course;
+  Patch own;  // the tile's cells
   Ledger<Real> ledger;
   Fetcher fetcher;
   std::vector<Carried<Real>> carried;     // the velocity first
@@ -81,8 +89,6 @@ class TileSheets {
 
   const Index depth_, most_rows_;
   SheetPool<Real> of_three_, of_one_;  // slots
-  ByRow<Index> places_;
-  Patch own_;
 };
 
 }  // namespace millrace::inline stepping

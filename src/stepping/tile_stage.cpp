@@ -22,16 +22,12 @@ TileStage<Real>::TileStage(TileSheets<Real>& sheets, int number)
 }
 
 template <class Real>
-void TileStage<Real>::begin_strip() {
-  planes_ = sheets_.course.planes(number_ + 1);
-  patch_ = sheets_.course.patch(number_ + 1);
-  own_ = sheets_.course.own(number_ + 1);
-  behind_ = sheets_.course.patch_of_pressure(number_ + 1);
-  behind_.rows.end = std::min(behind_.rows.end, sheets_.course.all_rows(number_ + 1).begin);
-  system_begin_ = planes_.begin;
+void TileStage<Real>::begin_tile() {
+  patch_ = sheets_.patch(number_ + 1);
+  system_begin_ = 0;
   was_fast_ = false;
   for (ByRow<RowFlags>& face : fast_) face.fill(patch_.rows, 0);
-  search_.begin_strip(patch_);
+  search_.begin_tile(patch_);
 }
 
 template <class Real>
@@ -56,7 +52,7 @@ Range TileStage<Real>::advance(Index j) {
   const bool joined = std::exchange(was_fast_, fast) || fast || tables.joins(j + 1);
   is_implicit_ = joined || system_begin_ < j || tables.joins(j) || ground_.reaches(j);
   if (is_implicit_) eliminate(j, room);
-  if (joined && j + 1 < planes_.end) return {};
+  if (joined && j + 1 < sheets_.ny) return {};
   return {std::exchange(system_begin_, j + 1), j + 1};
 }
 
@@ -68,45 +64,28 @@ void TileStage<Real>::finish(Range system, Index j) {
     if (wall.inside == j) fill_ghosts(wall, false);
 }
 
-// A stage relaxes its pressure by -relaxation / dt times the divergence, over the Laplacian's
-// diagonal.
-template <class Real>
-double TileStage<Real>::relaxation(Index j) const {
-  const SweepTables& tables = sheets_.tables;
-  const StageTask& task = weights().task;
-  if (!task.relaxes()) return 0;
-  return -tables.relaxation[j] * task.stage.relaxation * tables.spacings[j].per_dx / task.dt;
-}
-
-// Of the pressure below the first plane, and behind the first row.
-template <class Real>
-void TileStage<Real>::relax_edges(Index j) {
-  const auto relax = [&](Index plane, Patch patch) {
-    if (patch.rows.empty()) return;
-    relax_pressure<Real>({.now = sheets_.velocity().level(number_).around(plane),
-                          .pressure = {.here = sheets_.guesses[number_][plane]},
-                          .relaxation = relaxation(plane)},
-                         weights().momentum[plane], patch, sheets_.ledger);
-  };
-  if (j == planes_.begin && j > 0) relax(j - 1, sheets_.course.patch_of_pressure(number_ + 1));
-  relax(j, behind_);
-}
-
+// It relaxes its pressure by -relaxation / dt times the divergence, over the Laplacian's diagonal.
 template <class Real>
 void TileStage<Real>::advance_velocity(Index j) {
   SweepTables& tables = sheets_.tables;
   Carried<Real>& velocity = sheets_.velocity();
   const SheetQueue<Real>& guesses = sheets_.guesses[number_];
-  if (weights().task.relaxes()) relax_edges(j);
+  const StageTask& task = weights().task;
+  const double relaxation = task.relaxes() ? -tables.relaxation[j] * task.stage.relaxation *
+                                                 tables.spacings[j].per_dx / task.dt
+                                           : 0;
   const MomentumSheets<Real> sheets{velocity.level(number_).around(j),
                                     older_in(velocity, number_, j),
                                     {guesses[std::max<Index>(j - 1, 0)], guesses[j]},
                                     velocity.level(number_ + 1).take(j),
                                     number_ + 1 == kMostStages,
-                                    relaxation(j)};
+                                    relaxation};
+  if (task.relaxes())
+    relax_pressure(sheets, weights().momentum[j],
+                   patch_.with_rows({patch_.rows.begin - 1, patch_.rows.begin}), sheets_.ledger);
   advance_momentum(sheets, weights().momentum[j], patch_, sheets_.ledger, sheets_.fetcher);
-  if (weights().task.drifts() && sheets_.course.part().planes.contains(j))
-    sum_drift(sheets.now, tables.means[number_].at(j), tables.spacings[j], own_,
+  if (weights().task.drifts())
+    sum_drift(sheets.now, tables.means[number_].at(j), tables.spacings[j], sheets_.own,
               tables.drift.of(sheets_.tile, j));
 }
 
@@ -116,9 +95,9 @@ void TileStage<Real>::advance_scalar(Carried<Real>& scalar, Index j) {
                                   scalar.level(number_).around(j), older_in(scalar, number_, j),
                                   scalar.level(number_ + 1).take(j), number_ + 1 == kMostStages};
   const MomentumWeights& own = scalar.weights[number_].momentum[j];
-  kernels::advance_scalar(sheets, own, patch_, sheets_.ledger);
-  if (weights().task.drifts() && sheets_.course.part().planes.contains(j))
-    sum_scalar_drift(sheets, own, own_, scalar.scalar->drift.of(sheets_.tile, j));
+  kernels::advance_scalar(sheets, own, patch_, sheets_.ledger, sheets_.fetcher);
+  if (weights().task.drifts())
+    sum_scalar_drift(sheets, own, sheets_.own, scalar.scalar->drift.of(sheets_.tile, j));
 }
 
 template <class Real>
@@ -131,7 +110,7 @@ void TileStage<Real>::add_terms(Index j) {
   for (const terms::Plane& plane : sheets_.tables.forces[number_][j])
     add_term(plane, inputs, step, next, patch_, sheets_.ledger);
   if (ground_.reaches(j)) ground_.hold(number_, j, inputs, next.velocity, patch_, sheets_.ledger);
-  if (weights().task.drifts() && sheets_.course.part().planes.contains(j)) keep_means(j);
+  if (weights().task.drifts()) keep_means(j);
 }
 
 // Between projections the fluctuations gather means of their own, which a damping must leave alone.
@@ -140,13 +119,13 @@ template <class Real>
 void TileStage<Real>::keep_means(Index j) {
   SweepTables& tables = sheets_.tables;
   const StageTask& task = weights().task;
-  const Range groups = groups_of(own_);
+  const Range groups = groups_of(sheets_.own);
   for (const terms::Plane& plane : tables.forces[number_][j]) {
     if (!std::visit([](const auto& own) { return own.kDampsOnly; }, plane)) continue;
     const TermSheets<Real> inputs = sheets_.term_sheets(number_, j);
     for (Index group = groups.begin; group < groups.end; ++group) {
       const auto made = [&](Index field) {
-        return sum_term(plane, inputs, static_cast<int>(field), group_of(own_, group));
+        return sum_term(plane, inputs, static_cast<int>(field), group_of(sheets_.own, group));
       };
       tables.drift.of(sheets_.tile, j)[group].add({made(kU), made(kW)});
       for (ScalarTables& scalar : tables.scalars)
@@ -159,14 +138,13 @@ void TileStage<Real>::keep_means(Index j) {
 template <class Real>
 bool TileStage<Real>::search(Index j, const RoomWeights& room) {
   ByRow<RowFlags>& flags = fast_[(j + 1) % 3];
-  if (j + 1 == sheets_.ny || patch_.rows.empty()) {
+  if (j + 1 == sheets_.ny) {
     flags.fill(patch_.rows, 0);
     return false;
   }
   const Range rows =
       flag_fast_cells(sheets_.velocity().level(number_).around(j),
                       weights().fastest_explicit_v[j + 1], room, patch_, search_, flags);
-  sheets_.parts.note_fast(j + 1, rows);
   return !rows.empty();
 }
 
@@ -204,7 +182,7 @@ void TileStage<Real>::fill_ghosts(const Wall& wall, bool before_solve) {
         mirror_slot(ghosts, wall.ghost(field).mirror, next[wall.inside] + slot, patch_,
                     sheets_.ledger);
       for (Index row = patch_.rows.begin; conditions.has_patterns() && row < patch_.rows.end; ++row)
-        sheets_.ledger.change(ghosts + patch_.places[row], patch_.cells, [&](Real* line) {
+        sheets_.ledger.change(ghosts + patch_.place(row), patch_.cells, [&](Real* line) {
           conditions.add_patterns<Real>(wall.side(), field,
                                         {line, tile.z.begin + row, tile.x.begin, patch_.cells});
         });

@@ -14,8 +14,7 @@ class TileStage {
  public:
   TileStage(TileSheets<Real>& sheets, int number);
 
-  void begin_part() { search_.begin_tile(sheets_.course.patch(number_ + 1)); }
-  void begin_strip();
+  void begin_tile();
   // The explicit part in plane j, and the first half of its implicit solve. Returns the planes of
   // the system that it ends, which may be itself alone, or none if that goes on.
   Range advance(Index j);
@@ -25,8 +24,6 @@ class TileStage {
  private:
   const StageWeights& weights() const { return sheets_.tables.weights[number_]; }
 
-  double relaxation(Index j) const;
-  void relax_edges(Index j);
   void advance_velocity(Index j);
   void advance_scalar(Carried<Real>& scalar, Index j);
   void add_terms(Index j);
@@ -43,10 +40,7 @@ class TileStage {
   std::vector<ImplicitSolve<Real>> solves_;  // for each that is carried
   GroundSweep<Real> ground_;
 
-  // Of this strip.
-  Range planes_;
-  Patch patch_, own_;
-  Patch behind_;                         // the row behind the first, if this strip has that
+  Patch patch_;                          // of its result
   Index system_begin_ = 0;               // the lowest plane that is not final
   bool is_implicit_ = false;             // whether the last plane was eliminated
   bool was_fast_ = false;                // the face below the next plane

@@ -2,9 +2,8 @@
 //
 // The pass goes up the tile, with each stage a plane behind the last, so that the velocities in
 // between live only in the cache. Where planes are joined by an implicit solve, the next stage
-// waits for the whole system, so the walls' layers are swept in strips (TileParts). Each stage
-// covers one cell less on every side than the one before, so tiles repeat a little of each other's
-// work, and need nothing from each other.
+// waits for the whole system. Each stage covers one cell less on every side than the one before, so
+// tiles repeat a little of each other's work, and need nothing from each other.
 #pragma once
 
 #include "stepping/tile_reader.hpp"
@@ -24,18 +23,16 @@ class TileSweep {
   void run(const SweepFields<Real>& fields, const Tile& tile);
 
  private:
-  // Of a level, in this strip.
+  // Of a level.
   struct Progress {
-    Index finished = 0;  // the planes below this are final; ny + 1 once the upper ghosts are
-    Range unused;        // those that its stage, or the delivery, has yet to go through
+    Index finished = -1;  // the planes below this are final; ny + 1 once the upper ghosts are
+    Index used = 0;       // its stage, or the delivery, has been through those below this
   };
 
-  void run_part(const TilePart& part);
-  void run_strip();
   // Each does its work on one more plane, or returns false if that is not ready.
   bool try_stage(int stage);
   bool try_delivery();
-  bool is_ready(int level) const;
+  bool is_ready(int level) const { return levels_[level].used + 1 < levels_[level].finished; }
 
   SweepCheck<Real>& check_;
   const int thread_;

@@ -114,7 +114,7 @@ HWY_FLATTEN DeliveredBits<Real> deliver_plane(const Stencil<Real>& velocity, Hor
       const std::array to{line(delivery.velocity[kU], row), line(delivery.velocity[kV], row),
                           line(delivery.velocity[kW], row)};
       Real* const to_divergence = line(delivery.divergence, row);
-      const Real* const u = planes.here + own.places[row];
+      const Real* const u = planes.here + own.place(row);
       const Index faces = count + (delivery.ends_x ? 1 : 0);
       const auto end_of_u = [&](Index i) HWY_ATTR {
         return hn::IfThenElseZero(hn::FirstN(LanesOf<Real>(), std::max<Index>(faces - i, 0)),
@@ -147,14 +147,14 @@ HWY_FLATTEN DeliveredBits<Real> deliver_plane(const Stencil<Real>& velocity, Hor
   Bits<Real> of_far_row;
   along_line<Real>(delivery.ends_z ? count : 0, [&](Index i, auto inside) MILLRACE_INLINED {
     const Vector<Real> w =
-        inside(load(planes.here + kW * kSlotValues<Real> + own.places[own.rows.end] + i));
+        inside(load(planes.here + kW * kSlotValues<Real> + own.place(own.rows.end) + i));
     of_far_row.add(w);
     stream(w, line(delivery.velocity[kW], own.rows.end) + i);
   });
   ledger.enter(-of_cells.total());
   Writer<Real> writer(ledger);
   for (Index row = own.rows.begin; row < own.rows.end; ++row)
-    writer.retire_margins(planes.here + own.places[row], kComponents, own);
+    writer.retire_margins(planes.here + own.place(row), kComponents, own);
   return {of_cells.total() + of_far_faces + of_far_row.total(), of_divergence.total()};
 }
 

@@ -40,7 +40,7 @@ struct Delivery {
   double limit_in_y = 0;
   double share_of_v = 1;    // in the lag
   double limit_with_v = 0;  // v adds to a speed only up to this
-  // Whether the patch ends its block in x, and in z. Then u or w on the far faces is stored too.
+  // Whether the tile ends its block in x, and in z. Then u or w on the far faces is stored too.
   bool ends_x = false;
   bool ends_z = false;
 };

@@ -30,11 +30,11 @@ class RowSearch {
   // The chunks that have a fast face or follow one. `least_room` goes in for the plane `here`, and
   // comes out for the one above.
   HWY_INLINE RowFlags in_row(Index k, Real& least_room) const {
-    const Real* const v = planes_.above + kV * kSlotValues<Real> + patch_.places[k];
+    const Real* const v = planes_.above + kV * kSlotValues<Real> + patch_.place(k);
     Real here = std::exchange(least_room, FaceSearch<Real>::kUnknown);
     Vector<Real> fastest = all(0);
-    along_row_unrolled<Real>(patch_,
-                             [&](Index i) HWY_ATTR { fastest = hn::Max(speed(v, i), fastest); });
+    unrolled<Real>(patch_.whole_row(),
+                   [&](Index i) HWY_ATTR { fastest = hn::Max(speed(v, i), fastest); });
     if (!any(fastest > slow_)) return 0;
     const RowPlaces row = patch_.around(k);
     if (here < 0) here = room_of_row(row, {});
@@ -65,7 +65,7 @@ class RowSearch {
     Vector<Real> least = all(1);
     Cursor<Real> cells(planes_, row);
     // A lane beside the cells may not be a number. Min then gives its second value.
-    along_row_unrolled<Real>(patch_, [&](Index) MILLRACE_INLINED {
+    unrolled<Real>(patch_.whole_row(), [&](Index) MILLRACE_INLINED {
       least = hn::Min(room_.unclamped(cells, plane), least);
       cells.skip();
     });

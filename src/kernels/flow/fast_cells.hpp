@@ -13,9 +13,7 @@ struct FaceSearch {
 
   void begin_tile(Patch patch) {
     cells.set({patch.cells.begin - 1, patch.cells.end}, patch.width, cells.kMagnitude);
-  }
-  void begin_strip(Patch patch) {
-    if (!patch.rows.empty()) least_room.fill({patch.rows.begin - 1, patch.rows.end}, kUnknown);
+    least_room.fill({patch.rows.begin - 1, patch.rows.end}, kUnknown);
   }
 
   CellMask<Real> cells;

@@ -73,8 +73,8 @@ class ImplicitLines {
     }
     for (Index k = patch_.rows.begin; k < patch_.rows.end; ++k) {
       const RowFlags own = backs.chunks[k - patch_.rows.begin];
-      const Real* const here = next_.here + patch_.places[k];
-      const Real* const above = next_.above + patch_.places[k];
+      const Real* const here = next_.here + patch_.place(k);
+      const Real* const above = next_.above + patch_.place(k);
       for_each_value(in_band ? whole_row_ & ~own : 0, [&](int c, Index at) HWY_ATTR {
         const Vector<Real> old = load(here + at);
         writer_.replace(old, multiply_add(backs_[c], load(above + at), old), here + at);
@@ -117,8 +117,8 @@ class ImplicitLines {
   HWY_INLINE void eliminate_in_band(const OwnBacks<Real>& own) {
     const Weights pivot = weights(&BandRow::pivot), lower = weights(&BandRow::lower);
     for (Index k = patch_.rows.begin; k < patch_.rows.end; ++k) {
-      const Real* const here = next_.here + patch_.places[k];
-      const Real* const below = next_.below + patch_.places[k];
+      const Real* const here = next_.here + patch_.place(k);
+      const Real* const below = next_.below + patch_.place(k);
       const RowFlags plain = whole_row_ & ~own.chunks[k - patch_.rows.begin];
       for_each_value(plain, [&](int c, Index at) HWY_ATTR {
         const Vector<Real> r = load(here + at);

@@ -1,7 +1,5 @@
 #include "kernels/flow/momentum.hpp"
 
-#include "kernels/flow/fetcher.hpp"
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernels/flow/momentum.cpp"
 #include <hwy/foreach_target.h>
@@ -154,12 +152,17 @@ class Transport {
 enum class Place : std::uint8_t { first, second, third };
 
 template <class Real, Place kPlace, bool kInBand>
-HWY_INLINE void advance_row(const MomentumSheets<Real>& sheets, const SpreadWeights<Real>& w,
-                            RowPlaces row, Index width, Writer<Real>& writer) {
+HWY_NOINLINE HWY_FLATTEN void advance_rows(const MomentumSheets<Real>& sheets,
+                                           const MomentumWeights& weights, const Patch& patch,
+                                           Ledger<Real>& ledger, Fetcher& fetcher) {
+  const SpreadWeights<Real> w(weights, sheets.relaxation, kPlace != Place::first, kInBand);
+  keep_in_memory<Real>(w);
+  Writer<Real> writer(ledger);
+  const RowPlaces row = patch.around(patch.rows.begin);
   Cursor<Real> now(sheets.now, row), older(sheets.older, row), pressure(sheets.pressure, row);
   Cursor<Real> next({.here = sheets.next}, row);
   Vector<Real> handed_on = hn::Zero(LanesOf<Real>());
-  for (const Real* const end = next.place(0) + width; next.place(0) != end; next.move_on()) {
+  const auto advance = [&]() MILLRACE_INLINED {
     Transport<Real> t(now, w);
     Vector<Real> q = held(pressure.at(0));
     writer.retire(q);
@@ -194,23 +197,9 @@ HWY_INLINE void advance_row(const MomentumSheets<Real>& sheets, const SpreadWeig
       if constexpr (kPlace == Place::third) writer.retire(t.own[c]);
       writer.put(multiply_add(unit, t.sum[c], t.own[c]), next.place(c));
     }
-    now.move_on();
-    older.move_on();
-    pressure.move_on();
-  }
-}
-
-template <class Real, Place kPlace, bool kInBand>
-HWY_NOINLINE HWY_FLATTEN void advance_rows(const MomentumSheets<Real>& sheets,
-                                           const MomentumWeights& weights, const Patch& patch,
-                                           Ledger<Real>& ledger, Fetcher& fetcher) {
-  const SpreadWeights<Real> w(weights, sheets.relaxation, kPlace != Place::first, kInBand);
-  keep_in_memory<Real>(w);
-  Writer<Real> writer(ledger);
-  for (Index k = patch.rows.begin; k < patch.rows.end; ++k) {
-    fetcher.fetch_some();
-    advance_row<Real, kPlace, kInBand>(sheets, w, patch.around(k), patch.width, writer);
-  }
+  };
+  // Three stages at this pace fetch the velocity and both pressures.
+  while_fetching<Real, 2>(patch, fetcher, advance, now, older, pressure, next);
 }
 
 template <class Real>

@@ -71,8 +71,8 @@ struct MomentumSheets {
 };
 
 // Reads `now` one cell each way, and on the edges between two of them. It retires the patch's rows
-// of the pressure and of `older`, and in a third stage those of `now`. The pressure below and
-// behind the patch must have been relaxed already.
+// of the pressure and of `older`, and in a third stage those of `now`. The pressure below the
+// patch, and in the row behind, must have been relaxed already.
 template <class Real>
 void advance_momentum(const MomentumSheets<Real>& sheets, const MomentumWeights& weights,
                       Patch patch, Ledger<Real>& ledger, Fetcher& fetcher);

@@ -13,52 +13,60 @@ namespace millrace::inline kernels::HWY_NAMESPACE {
 
 using namespace flow;
 
-template <class Real>
-HWY_INLINE Triple<Real> advection_of(const MomentumWeights& w) {
-  const Spread<Real> all;
-  return {all(2 * w.advect_x), all(2 * w.centre.advect_y), all(2 * w.advect_z)};
-}
-
 template <class Real, bool kHasOlder, bool kInBand, bool kIsThird>
-HWY_FLATTEN void advance_scalar_rows(const ScalarSheets<Real>& given,
-                                     const MomentumWeights& weights, Patch patch,
-                                     Ledger<Real>& ledger) {
-  const ScalarSheets<Real> sheets = given;
-  const Spread<Real> all;
-  const MomentumWeights w = weights;
-  const Triple<Real> advect = advection_of<Real>(w);
+HWY_FLATTEN void advance_scalar_rows(const ScalarSheets<Real>& sheets, const MomentumWeights& w,
+                                     Patch patch, Ledger<Real>& ledger, Fetcher& fetcher) {
+  // The weights are in units of that of u. Those of the side ahead have the other sign.
+  const Vector<Real> unit = Spread<Real>()(2 * w.advect_x);
+  const auto all = [scale = 0.5 / w.advect_x](double value)
+                       HWY_ATTR { return Spread<Real>()(scale * value); };
+  const auto pair = [&](Sides sides) HWY_ATTR {
+    return std::array{all(sides.behind), all(-sides.ahead)};
+  };
+  const Triple<Real> advect{unit, all(2 * w.centre.advect_y), all(2 * w.advect_z)};
+  const std::array linear{pair(w.centre.linear[kU]), pair(w.centre.linear[kV]),
+                          pair(w.centre.linear[kW])};
+  const std::array shear = pair({2 * w.shear[kU].behind, 2 * w.shear[kU].ahead}),
+                   of_older = pair(w.centre.older);
+  const Vector<Real> carry = all(w.carry);
+
   Writer<Real> writer(ledger);
-  for_each_vector<Real>(patch, [&](Index, RowPlaces row, Index i) HWY_ATTR {
-    const Cells<Real> velocity{sheets.velocity, row, i};
-    const Cells<Real> now{sheets.now, row, i}, older{sheets.older, row, i};
-    const Vector<Real> c = now.at(0);
-    Vector<Real> change = negated_multiply_add(all(2 * w.shear[kU].ahead), velocity.ahead(kV),
-                                               all(2 * w.shear[kU].behind) * velocity.at(kV));
+  const RowPlaces row = patch.around(patch.rows.begin);
+  Cursor<Real> velocity(sheets.velocity, row), now(sheets.now, row), older(sheets.older, row);
+  Cursor<Real> next({.here = sheets.next}, row);
+  const auto advance = [&]() MILLRACE_INLINED {
+    const Vector<Real> c = held(now.at(0));
+    const std::array v{held(velocity.at(kV)), held(velocity.at(kV, along(kV)))};
+    Vector<Real> sum = multiply_add(shear[1], v[1], shear[0] * v[0]);
 #pragma GCC unroll 3
     for (int axis = 0; axis < kComponents; ++axis) {
-      change = multiply_add(
-          multiply_add(advect[axis], velocity.at(axis), all(w.centre.linear[axis].behind)),
-          now.at(0, -along(axis)) - c, change);
-      change = multiply_add(negated_multiply_add(advect[axis], velocity.ahead(axis),
-                                                 all(w.centre.linear[axis].ahead)),
-                            now.at(0, along(axis)) - c, change);
+      const auto weight = [&](int side) HWY_ATTR {
+        const Vector<Real> inflow =
+            axis == kV ? v[side] : velocity.at(axis, side == 0 ? Shift{} : along(axis));
+        return axis == kU ? inflow + linear[axis][side]
+                          : multiply_add(advect[axis], inflow, linear[axis][side]);
+      };
+      sum = held(negated_multiply_add(weight(0), c - now.at(0, -along(axis)), sum));
+      sum = held(multiply_add(weight(1), c - now.at(0, along(axis)), sum));
     }
-    if constexpr (kHasOlder) change = multiply_add(all(w.carry), c - older.at(0), change);
-    if constexpr (kInBand) {
-      change =
-          multiply_add(all(w.centre.older.behind), older.at(0, -along(kV)) - older.at(0), change);
-      change =
-          multiply_add(all(w.centre.older.ahead), older.at(0, along(kV)) - older.at(0), change);
+    if constexpr (kHasOlder) {
+      const Vector<Real> old = held(older.at(0));
+      writer.retire(old);
+      sum = multiply_add(carry, c - old, sum);
+      if constexpr (kInBand) {
+        sum = negated_multiply_add(of_older[0], old - older.at(0, -along(kV)), sum);
+        sum = multiply_add(of_older[1], old - older.at(0, along(kV)), sum);
+      }
     }
-    if constexpr (kHasOlder) writer.retire(older.at(0));
     if constexpr (kIsThird) writer.retire(c);
-    writer.put(c + change, sheets.next + row.here + i);
-  });
+    writer.put(multiply_add(unit, sum, c), next.place(0));
+  };
+  while_fetching<Real, 1>(patch, fetcher, advance, velocity, now, older, next);
 }
 
 template <class Real>
 void advance_scalar(const ScalarSheets<Real>& sheets, const MomentumWeights& weights, Patch patch,
-                    Ledger<Real>& ledger) {
+                    Ledger<Real>& ledger, Fetcher& fetcher) {
   const bool in_band = sheets.older.below != nullptr;
   const auto advance = sheets.older.here == nullptr ? advance_scalar_rows<Real, false, false, false>
                        : sheets.is_third
@@ -66,26 +74,32 @@ void advance_scalar(const ScalarSheets<Real>& sheets, const MomentumWeights& wei
                                       : advance_scalar_rows<Real, true, false, true>)
                            : (in_band ? advance_scalar_rows<Real, true, true, false>
                                       : advance_scalar_rows<Real, true, false, false>);
-  advance(sheets, weights, patch, ledger);
+  advance(sheets, weights, patch, ledger, fetcher);
 }
 
 template <class Real>
 HWY_FLATTEN void sum_scalar_drift(const ScalarSheets<Real>& given, const MomentumWeights& weights,
                                   Patch own, ScalarDrift* groups) {
   const ScalarSheets<Real> sheets = given;
-  const Triple<Real> advect = advection_of<Real>(weights);
+  const Vector<Real> in_y = Spread<Real>()(weights.centre.advect_y / weights.advect_x);
+  const Vector<Real> in_z = Spread<Real>()(weights.advect_z / weights.advect_x);
+  const double unit = 4 * weights.advect_x;
   for_each_group(own, [&](Range rows, Index group) HWY_ATTR {
     LineSum<Real> made;
     LineSum<Real> made_of_one;
     for (Index k = rows.begin; k < rows.end; ++k) {
-      const RowPlaces row = own.around(k);
-      along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
-        const Vector<Real> half = OwnCells<Real>{sheets.velocity, row, i}.divergence(advect);
-        made.add(inside(half * OwnCells<Real>{sheets.now, row, i}.at(0)));
-        made_of_one.add(inside(half));
-      });
+      Cursor<Real> scalar(sheets.now, own.around(k), 0);
+      along_own_cells(
+          sheets.velocity, own, k, [&](const Cursor<Real>& cells, auto inside) MILLRACE_INLINED {
+            const auto rise = [&](int c) HWY_ATTR { return cells.at(c, along(c)) - cells.at(c); };
+            const Vector<Real> divergence =
+                inside(multiply_add(in_z, rise(kW), multiply_add(in_y, rise(kV), rise(kU))));
+            made.add_product(divergence, inside(scalar.at(0)));
+            made_of_one.add(divergence);
+            scalar.move_on();
+          });
     }
-    groups[group] = {2 * made.total(), 2 * made_of_one.total()};
+    groups[group] = {unit * made.total(), unit * made_of_one.total()};
   });
 }
 
@@ -124,7 +138,7 @@ HWY_FLATTEN BitSum<Real> deliver_scalar(Sheet<Real> scalar, Patch own, const Bas
     LineSum<Real> sum;
     LineSum<Real> squares;
     for (Index row = rows.begin; row < rows.end; ++row) {
-      const Real* from = scalar + own.places[row];
+      const Real* from = scalar + own.place(row);
       Real* const line = to.first + row * to.stride_z;
       along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
         const Vector<Real> value = inside(load(from + i));
@@ -167,8 +181,8 @@ namespace millrace::inline kernels {
 
 template <class Real>
 void advance_scalar(const ScalarSheets<Real>& sheets, const MomentumWeights& weights, Patch patch,
-                    Ledger<Real>& ledger) {
-  MILLRACE_CHOSEN(advance_scalar<Real>)(sheets, weights, patch, ledger);
+                    Ledger<Real>& ledger, Fetcher& fetcher) {
+  MILLRACE_CHOSEN(advance_scalar<Real>)(sheets, weights, patch, ledger, fetcher);
 }
 MILLRACE_IN_BOTH_PRECISIONS(advance_scalar);
 

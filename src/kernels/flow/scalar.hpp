@@ -32,7 +32,7 @@ struct ScalarDrift {
 // it. Reads `now` one cell each way, and retires what advance_momentum does.
 template <class Real>
 void advance_scalar(const ScalarSheets<Real>& sheets, const MomentumWeights& weights, Patch patch,
-                    Ledger<Real>& ledger);
+                    Ledger<Real>& ledger, Fetcher& fetcher);
 
 // For each group of rows.
 template <class Real>

@@ -32,8 +32,7 @@ inline constexpr Index kDeepestTile = 160;
 template <class Real>
 inline constexpr Index kSlotValues = kVectorValues<Real>*(4096 + 21);
 
-// Cell 0 of slot 0, to which a Patch gives the rows' places. Only a Ledger, or a kernel's Writer,
-// can change a sheet.
+// The tile's first cell, in slot 0. Only a Ledger, or a kernel's Writer, can change a sheet.
 template <class Real>
 using Sheet = const Real*;
 
@@ -50,14 +49,15 @@ struct RowPlaces {
 
 // Part of a sheet.
 struct Patch {
-  RowPlaces around(Index row) const { return {places[row - 1], places[row], places[row + 1]}; }
+  Index place(Index row) const { return row * width; }
+  RowPlaces around(Index row) const { return {place(row - 1), place(row), place(row + 1)}; }
   Range whole_row() const { return {-kMargin, width - kMargin}; }
-  Patch with_rows(Range others) const { return {others, cells, width, places}; }
+  Patch with_rows(Range others) const { return {others, cells, width}; }
+  // The places of its whole rows, which follow each other without a gap.
+  Range whole_rows() const { return {place(rows.begin) - kMargin, place(rows.end) - kMargin}; }
 
   Range rows, cells;
   Index width = 0;  // of a whole row
-  // By row. A sheet may hold only the last few, each in the place of an earlier one.
-  const Index* places = nullptr;
 };
 
 // The account of the bits in one thread's sheets. Whatever writes a value enters its bits, and its
@@ -120,13 +120,10 @@ class ByRow {
 };
 
 // Sums over a tile are kept apart for each group of this many rows, so that their bits do not
-// depend on where tiles are cut in z. A kernel that sums is given whole groups.
+// depend on where tiles are cut in z.
 inline constexpr Index kRowsInGroup = 2;
 
-inline Range groups_of(Patch own) {
-  if (own.rows.empty()) return {};
-  return {own.rows.begin / kRowsInGroup, ceil_div(own.rows.end, kRowsInGroup)};
-}
+inline Range groups_of(Patch own) { return {0, ceil_div(own.rows.end, kRowsInGroup)}; }
 inline Patch group_of(Patch own, Index group) {
   return own.with_rows(own.rows.intersect({group * kRowsInGroup, (group + 1) * kRowsInGroup}));
 }

@@ -7,6 +7,7 @@
 #define MILLRACE_FLOW_SHEETS
 #endif
 
+#include "kernels/flow/fetcher.hpp"
 #include "kernels/flow/lanes-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
@@ -110,23 +111,39 @@ class Cursor {
                               (places[n % 3] + i) * sizeof(Real));
   }
 
+  // To the next vector.
   HWY_INLINE void move_on() {
-#pragma GCC unroll 9
-    for (std::uintptr_t& line : lines_) line = held_scalar(line + sizeof(Vector<Real>));
+    skip();
+    hold();
   }
-  // The same in a loop that is unrolled, where GCC does better by itself.
+  // A loop that is unrolled skips after each vector, which costs nothing, and holds after the last.
   HWY_INLINE void skip() {
 #pragma GCC unroll 9
     for (std::uintptr_t& line : lines_) line += sizeof(Vector<Real>);
   }
+  HWY_INLINE void hold() {
+#pragma GCC unroll 9
+    for (std::uintptr_t& line : lines_) line = held_scalar(line);
+  }
+  HWY_INLINE std::uintptr_t address() const { return lines_[4]; }
   HWY_INLINE const Real* place(int slot, Shift shift = {}) const {
+    // An index that is not yet a constant would keep the lines out of registers.
+    const std::uintptr_t line = shift.y < 0   ? in_plane<0>(shift)
+                                : shift.y > 0 ? in_plane<6>(shift)
+                                              : in_plane<3>(shift);
     // NOLINTNEXTLINE(performance-no-int-to-ptr): a sheet that is not read may be null
-    return reinterpret_cast<const Real*>(lines_[3 * shift.y + shift.z + 4]) +
-           slot * kSlotValues<Real> + shift.x;
+    return reinterpret_cast<const Real*>(line) + slot * kSlotValues<Real> + shift.x;
   }
   HWY_INLINE Vector<Real> at(int slot, Shift shift = {}) const { return load(place(slot, shift)); }
 
  private:
+  template <int kFirst>
+  HWY_INLINE std::uintptr_t in_plane(Shift shift) const {
+    const std::uintptr_t behind = lines_[kFirst], here = lines_[kFirst + 1],
+                         ahead = lines_[kFirst + 2];
+    return shift.z < 0 ? behind : shift.z > 0 ? ahead : here;
+  }
+
   std::uintptr_t lines_[9];
 };
 
@@ -165,16 +182,48 @@ HWY_INLINE void along_row(const Patch& patch, const Body& body) {
   for (Index i = row.begin; i < row.end; i += kLanes<Real>) body(i);
 }
 
-// The same for a short body, whose loop would cost as much as itself.
+// Calls body(i) for each vector of some places. It is for a short body, whose loop would cost as
+// much as itself.
 template <class Real, class Body>
-HWY_INLINE void along_row_unrolled(const Patch& patch, const Body& body) {
-  const Range row = patch.whole_row();
-  Index i = row.begin;
-  for (; i + 4 * kLanes<Real> <= row.end; i += 4 * kLanes<Real>) {
+HWY_INLINE void unrolled(Range places, const Body& body) {
+  Index i = places.begin;
+  for (; i + 4 * kLanes<Real> <= places.end; i += 4 * kLanes<Real>) {
 #pragma GCC unroll 4
     for (Index n = 0; n < 4; ++n) body(i + n * kLanes<Real>);
   }
-  for (; i < row.end; i += kLanes<Real>) body(i);
+  for (; i < places.end; i += kLanes<Real>) body(i);
+}
+
+// Calls body() for each vector of the patch's whole rows, and moves the cursors on. For each byte
+// of a slot it fetches kPace of the next inputs.
+template <class Real, Index kPace, class Body, class... Cursors>
+HWY_INLINE void while_fetching(const Patch& patch, Fetcher& fetcher, const Body& body,
+                               Cursors&... cursors) {
+  constexpr Index kLine = 64, kVectors = sizeof(Vector<Real>) == kLine / 2 ? 2 : 1;
+  constexpr Index kFetched = kPace * kVectors * sizeof(Vector<Real>);
+  const Index vectors = patch.whole_rows().size() / kLanes<Real>;
+  for (Index left = vectors / kVectors; left > 0;) {
+    Fetcher::Run run = fetcher.next();
+    if (run.bytes <= 0)
+      run = {(cursors.address(), ...), left * kFetched};  // which it is about to use
+    const Index rounds = std::min(left, ceil_div(run.bytes, kFetched));
+    fetcher.note_fetched(rounds * kFetched);
+    left -= rounds;
+    for (const std::uintptr_t end = run.first + rounds * kFetched; run.first != end;
+         run.first += kFetched) {
+#pragma GCC unroll 2
+      for (Index line = 0; line < kFetched; line += kLine)
+        fetch(
+            reinterpret_cast<const void*>(run.first + line));  // NOLINT(performance-no-int-to-ptr)
+#pragma GCC unroll 2
+      for (Index n = 0; n < kVectors; ++n) {
+        body();
+        (cursors.skip(), ...);
+      }
+      (cursors.hold(), ...);
+    }
+  }
+  if (vectors % kVectors != 0) body();
 }
 
 // Calls body(row, places, i) for each vector of the patch's whole rows.

@@ -31,8 +31,8 @@ HWY_FLATTEN FramedBits<Real> copy_rows(const Real* from, Index pitch, const Fram
     Bits<Real> whole, outside, beside;
     for (Index k = rows.begin; k < rows.end; ++k) {
       const Real* const line = from + k * pitch;
-      const Sheet<Real> sheet = to + patch.places[k];
-      along_row_unrolled<Real>(patch, [&](Index i) HWY_ATTR {
+      const Sheet<Real> sheet = to + patch.place(k);
+      unrolled<Real>(patch.whole_row(), [&](Index i) HWY_ATTR {
         const Vector<Real> value = held(load(line + i));
         Writer<Real>::lay(value, sheet + i);
         whole.add(value);
@@ -101,9 +101,7 @@ template <class Real>
 HWY_FLATTEN BitSum<Real> bits_in(Sheet<Real> sheet, Index slots, Patch patch) {
   Bits<Real> bits;
   for (; slots > 0; --slots, sheet += kSlotValues<Real>)
-    for (Index row = patch.rows.begin; row < patch.rows.end; ++row)
-      along_row_unrolled<Real>(patch, [&, line = sheet + patch.places[row]](Index i)
-                                          HWY_ATTR { bits.add(load(line + i)); });
+    unrolled<Real>(patch.whole_rows(), [&](Index i) HWY_ATTR { bits.add(load(sheet + i)); });
   return bits.total();
 }
 

@@ -21,9 +21,7 @@ class RandomPlanes {
 
   RandomPlanes(Index cells, Index margin)
       : patch{with_margins({0, 12}, margin), with_margins({0, cells}, margin),
-              round_up(cells + 2 * kMargin + 1, chunk_values<Real>()), &places_[0]} {
-    for (Index k = -kMargin - 1; k <= 12 + kMargin; ++k)
-      places_[k] = (k + kMargin + 2) * patch.width;
+              round_up(cells + 2 * kMargin + 1, chunk_values<Real>())} {
     std::ranges::fill(values_.span(), NAN);
     std::mt19937 random(cells);
     std::normal_distribution<> normal;
@@ -35,8 +33,10 @@ class RandomPlanes {
             line(j, c, k)[i] = static_cast<Real>(std::round(kSpreads[c] * normal(random)) / 16);
   }
 
-  Real* plane(Index j) { return &values_[j * kComponents * kSlotValues<Real> + kMargin]; }
-  Real* line(Index j, int c, Index k) { return plane(j) + c * kSlotValues<Real> + places_[k]; }
+  Real* plane(Index j) {
+    return &values_[j * kComponents * kSlotValues<Real> + patch.place(kMargin + 2) + kMargin];
+  }
+  Real* line(Index j, int c, Index k) { return plane(j) + c * kSlotValues<Real> + patch.place(k); }
 
   ByRow<RowFlags> fast_above(Index j) {
     ByRow<RowFlags> flags;
@@ -52,10 +52,6 @@ class RandomPlanes {
     return flags;
   }
 
- private:
-  ByRow<Index> places_;
-
- public:
   const Patch patch;
 
  private:
@@ -75,7 +71,6 @@ void expect_plain_flags(Index cells, Index margin) {
   RandomPlanes<Real> planes(cells, margin);
   FaceSearch<Real> known;
   known.begin_tile(planes.patch);
-  known.begin_strip(planes.patch);
   Index flagged = 0;
   for (Index j = 0; j + 1 < RandomPlanes<Real>::kPlanes; ++j) {
     ByRow<RowFlags> found;

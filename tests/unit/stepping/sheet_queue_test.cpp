@@ -17,15 +17,13 @@ class WaitingSheets : public testing::Test {
   static constexpr Range kAllRows = with_margins({0, kRows}, kMargin - 1);
 
   WaitingSheets() {
-    for (Index row = kAllRows.begin - 1; row <= kAllRows.end; ++row)
-      places_[row] = wrap(row - kAllRows.begin, kAllRows.size()) * kWidth;
-    pool_.resize_sheets(kAllRows.size() * kWidth);
+    pool_.shape_sheets(patch_);
     write({});
   }
 
   void write(const Box& retired) {
     queue_.release_all();
-    queue_.begin({{0, kPlanes}, patch_, retired, true});
+    queue_.begin({{0, kPlanes}, patch_, retired});
     for (Index j = 0; j < kPlanes; ++j) {
       for (int slot = 0; slot < kComponents; ++slot)
         clear_slot(queue_.take(j) + slot * kSlotValues<float>, patch_, ledger_);
@@ -33,7 +31,7 @@ class WaitingSheets : public testing::Test {
     }
   }
   const float& cell(Index j, int slot, Index row, Index i) const {
-    return queue_[j][slot * kSlotValues<float> + places_[row] + i];
+    return queue_[j][slot * kSlotValues<float> + patch_.place(row) + i];
   }
   bool ends_sound() {
     queue_.release_all();
@@ -74,9 +72,8 @@ class WaitingSheets : public testing::Test {
                          ledger_);
   }
 
-  ByRow<Index> places_;
-  const Patch patch_{kAllRows, with_margins({0, kCells}, kMargin - 1), kWidth, &places_[0]};
-  const Patch own_{{0, kRows}, {0, kCells}, kWidth, &places_[0]};
+  const Patch patch_{kAllRows, with_margins({0, kCells}, kMargin - 1), kWidth};
+  const Patch own_{{0, kRows}, {0, kCells}, kWidth};
   Ledger<float> ledger_;
   SheetPool<float> pool_{2 * kPlanes, kComponents, kAllRows.size() * kWidth};
   SheetQueue<float> queue_{pool_, ledger_, kPlanes};
@@ -126,7 +123,7 @@ TEST_F(WaitingSheets, AChangeOfABackThatWaitsIsFound) {
   write({});
   const Sheet<float> backs = pool_.take();  // and so the next to be taken
   pool_.give_back(backs);
-  solve(fast, [&] { *const_cast<float*>(backs) += 1; });
+  solve(fast, [&] { const_cast<float*>(backs)[pool_.to_first()] += 1; });
   EXPECT_FALSE(ends_sound());
 }
 
