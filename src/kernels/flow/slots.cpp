@@ -17,10 +17,24 @@ Index chunk_values() {
   return kChunk<Real>;
 }
 
+// What the stages have fetched has mostly gone on to the last cache by now.
+template <class Real>
+HWY_INLINE Index rows_ahead(const Patch& patch) {
+  return ceil_div(kFetchedAhead<Real>, patch.width);
+}
+template <class Real>
+HWY_INLINE void fetch_row(const Real* line, const Patch& patch) {
+  for (Index i = -kMargin; i < patch.width; i += 2 * kVectorValues<Real>) {
+    __builtin_prefetch(line + i);
+    __builtin_prefetch(line + i + kVectorValues<Real>);
+  }
+}
+
 template <class Real>
 HWY_FLATTEN FramedBits<Real> copy_rows(const Real* from, Index pitch, const Frame<Real>& frame,
                                        Sheet<Real> to, Patch patch, Ledger<Real>& ledger) {
   // Whole rows go first, and what lies outside the tile or its frame is then taken out.
+  const Index ahead = rows_ahead<Real>(patch) * pitch;
   BitSum<Real> of_all = 0;
   FramedBits<Real> bits;
   const auto copy = [&](Range rows, bool are_own, bool count) MILLRACE_INLINED {
@@ -32,6 +46,7 @@ HWY_FLATTEN FramedBits<Real> copy_rows(const Real* from, Index pitch, const Fram
     for (Index k = rows.begin; k < rows.end; ++k) {
       const Real* const line = from + k * pitch;
       const Sheet<Real> sheet = to + patch.place(k);
+      fetch_row(line + ahead, patch);
       unrolled<Real>(patch.whole_row(), [&](Index i) HWY_ATTR {
         const Vector<Real> value = held(load(line + i));
         Writer<Real>::lay(value, sheet + i);
@@ -66,6 +81,7 @@ HWY_FLATTEN void guess_for_stages(const PressurePlanes<Real>& given, const Press
   // Copies, which no store can change.
   const PressurePlanes<Real> pressures = given;
   const CurvatureWeights curvature_weights = weights;
+  const Index ahead = rows_ahead<Real>(patch) * pressures.pitch;
   std::array<PressureGuess, kStages> guesses;
   std::array<Sheet<Real>, kStages> to;
 #pragma GCC unroll 3
@@ -77,6 +93,8 @@ HWY_FLATTEN void guess_for_stages(const PressurePlanes<Real>& given, const Press
   for_each_vector<Real>(patch, [&](Index row, RowPlaces places, Index i) HWY_ATTR {
     const auto at = [&](int which, int x)
                         HWY_ATTR { return pressure_at(pressures, which, row, i, {.x = x}); };
+    __builtin_prefetch(pressures.first[0] + row * pressures.pitch + i + ahead);
+    __builtin_prefetch(pressures.first[1] + row * pressures.pitch + i + ahead);
     const Vector<Real> p = at(0, 0), p_before = at(1, 0);
     const Vector<Real> curvature =
         curvature_of<Real>({at(0, -1), p, at(0, 1)}, at(1, -1), at(1, 1), curvature_weights);
