@@ -37,6 +37,7 @@ class ImplicitLines {
         diagonals_(plane.diagonals),
         patch_(plane.patch),
         whole_row_(~RowFlags{0} >> (64 - patch_.width / kChunk<Real>)),
+        in_band_(band(kU).lower != 0 || band(kU).upper != 0),
         backs_(weights(&BandRow::back)),
         writer_(ledger) {}
   ImplicitLines(const ImplicitLines&) = delete;
@@ -44,17 +45,16 @@ class ImplicitLines {
 
   HWY_INLINE void eliminate(const Excess<Real>& excess, const EliminatedPlane<Real>& below,
                             OwnBacks<Real>& backs) {
-    const bool in_band = band(kU).lower != 0 || band(kU).upper != 0;
     // With no link downwards the weight is zero, and any finite values will do.
     if (below.rows == nullptr && band(kU).lower == 0) next_.below = next_.here;
     RowFlags any = 0;
     for (Index k = patch_.rows.begin; k < patch_.rows.end; ++k) {
       RowFlags own = excess.chunks[k];
       if (diagonals_ != nullptr) own |= diagonals_->chunks[k];
-      if (in_band && below.rows != nullptr) own |= below.backs.chunks[k - patch_.rows.begin];
+      if (in_band_ && below.rows != nullptr) own |= below.backs.chunks[k - patch_.rows.begin];
       any |= backs.chunks[k - patch_.rows.begin] = own;
     }
-    if (in_band) eliminate_in_band(backs);
+    if (in_band_) eliminate_in_band(backs);
     backs.count = any == 0 ? 0
                   : excess.older.here != excess.now.here
                       ? eliminate_own<true>(excess, below, backs)
@@ -64,7 +64,7 @@ class ImplicitLines {
   // What lies beside the cells may decide whether a chunk has backs of its own. So a line with no
   // link upwards keeps even the sign of a zero, as it does in a chunk that has none.
   HWY_INLINE void substitute(const OwnBacks<Real>& backs) {
-    const bool in_band = band(kU).upper != 0;
+    const bool band_goes_on = band(kU).upper != 0;
     const Real* unread = backs.values;
     if (next_.above == nullptr) {
       for (; unread < backs.values + backs.count; unread += kLanes<Real>)
@@ -75,7 +75,7 @@ class ImplicitLines {
       const RowFlags own = backs.chunks[k - patch_.rows.begin];
       const Real* const here = next_.here + patch_.place(k);
       const Real* const above = next_.above + patch_.place(k);
-      for_each_value(in_band ? whole_row_ & ~own : 0, [&](int c, Index at) HWY_ATTR {
+      for_each_value(band_goes_on ? whole_row_ & ~own : 0, [&](int c, Index at) HWY_ATTR {
         const Vector<Real> old = load(here + at);
         writer_.replace(old, multiply_add(backs_[c], load(above + at), old), here + at);
       });
@@ -83,7 +83,7 @@ class ImplicitLines {
         const Vector<Real> old = load(here + at), back = load(unread + c * kSlot);
         const Vector<Real> x = multiply_add(back, load(above + at), old);
         writer_.retire(back);
-        writer_.replace(old, in_band ? x : hn::IfThenElse(back == all(0), old, x), here + at);
+        writer_.replace(old, band_goes_on ? x : hn::IfThenElse(back == all(0), old, x), here + at);
         if (c + 1 == kSlots) unread += kLanes<Real>;
       });
     }
@@ -113,6 +113,13 @@ class ImplicitLines {
     return spread;
   }
 
+  // Which lines share a chunk depends on the vectors' width, so not even the sign of a zero may. In
+  // the band it comes out positive. Elsewhere a line with no excess keeps its own.
+  static HWY_INLINE Vector<Real> eliminated(Vector<Real> pivot, Vector<Real> lower,
+                                            Vector<Real> below, Vector<Real> r) {
+    return multiply_add(pivot, multiply_add(lower, below, r), hn::Zero(LanesOf<Real>()));
+  }
+
   // All but the chunks that are flagged there.
   HWY_INLINE void eliminate_in_band(const OwnBacks<Real>& own) {
     const Weights pivot = weights(&BandRow::pivot), lower = weights(&BandRow::lower);
@@ -122,7 +129,7 @@ class ImplicitLines {
       const RowFlags plain = whole_row_ & ~own.chunks[k - patch_.rows.begin];
       for_each_value(plain, [&](int c, Index at) HWY_ATTR {
         const Vector<Real> r = load(here + at);
-        writer_.replace(r, pivot[c] * multiply_add(lower[c], load(below + at), r), here + at);
+        writer_.replace(r, eliminated(pivot[c], lower[c], load(below + at), r), here + at);
       });
     }
   }
@@ -153,7 +160,8 @@ class ImplicitLines {
       const Vector<Real> pivot =
           w.one / negated_multiply_add(line.lower, load(backs_below + c * apart),
                                        line.own + (line.lower + line.upper));
-      writer_.put(pivot * multiply_add(line.lower, next.at(c, -along(kV)), line.r), next.place(c));
+      const Vector<Real> x = eliminated(pivot, line.lower, next.at(c, -along(kV)), line.r);
+      writer_.put(in_band_ ? x : hn::IfThenElse(x == next.at(c), next.at(c), x), next.place(c));
       Writer<Real>::lay(pivot * line.upper, backs + c * kSlot);
       differs = hn::Or(differs, pivot * line.upper != w.band[c]);
     };
@@ -216,6 +224,7 @@ class ImplicitLines {
   const CellDiagonals<Real>* const diagonals_;
   const Patch patch_;
   const RowFlags whole_row_;
+  const bool in_band_;
   const Weights backs_;  // the band's
   Writer<Real> writer_;
 };
