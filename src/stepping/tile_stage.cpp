@@ -84,7 +84,7 @@ void TileStage<Real>::advance_velocity(Index j) {
     relax_pressure(sheets, weights().momentum[j],
                    patch_.with_rows({patch_.rows.begin - 1, patch_.rows.begin}), sheets_.ledger);
   advance_momentum(sheets, weights().momentum[j], patch_, sheets_.ledger, sheets_.fetcher);
-  if (weights().task.drifts())
+  if (task.drifts())
     sum_drift(sheets.now, tables.means[number_].at(j), tables.spacings[j], sheets_.own,
               tables.drift.of(sheets_.tile, j));
 }
@@ -142,10 +142,8 @@ bool TileStage<Real>::search(Index j, const RoomWeights& room) {
     flags.fill(patch_.rows, 0);
     return false;
   }
-  const Range rows =
-      flag_fast_cells(sheets_.velocity().level(number_).around(j),
-                      weights().fastest_explicit_v[j + 1], room, patch_, search_, flags);
-  return !rows.empty();
+  return flag_fast_cells(sheets_.velocity().level(number_).around(j),
+                         weights().fastest_explicit_v[j + 1], room, patch_, search_, flags);
 }
 
 template <class Real>

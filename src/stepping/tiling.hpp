@@ -10,8 +10,9 @@ namespace millrace::inline stepping {
 
 // Of the widest vectors in a slot of a sheet. A deeper tile repeats less of its neighbours' work,
 // but its sheets leave the cache.
-inline constexpr Index kMostInSlot = 1400;
-static_assert(kMostInSlot < kSlotValues<double> / kVectorValues<double>);
+inline constexpr Index kMostInSlot = 1370;
+static_assert(3 * (kMostInSlot + 2) <= kSlotValues<double> / kVectorValues<double>,
+              "the pool packs three of the largest between two slots");
 
 struct Tile {
   Range z, x;

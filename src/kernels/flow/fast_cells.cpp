@@ -99,19 +99,16 @@ class RowSearch {
 };
 
 template <class Real>
-HWY_FLATTEN Range flag_fast_cells(const Stencil<Real>& velocity, double limit,
-                                  const RoomWeights& room, Patch patch, FaceSearch<Real>& search,
-                                  ByRow<RowFlags>& flags) {
+HWY_FLATTEN bool flag_fast_cells(const Stencil<Real>& velocity, double limit,
+                                 const RoomWeights& room, Patch patch, FaceSearch<Real>& search,
+                                 ByRow<RowFlags>& flags) {
   const RowSearch<Real> rows(velocity, limit, room, patch, search.cells);
-  Range flagged{patch.rows.end, patch.rows.begin};
-  RowFlags behind = 0;
+  RowFlags behind = 0, any = 0;
   for (Index row = patch.rows.begin - 1; row < patch.rows.end; ++row) {
     const RowFlags own = rows.in_row(row, search.least_room[row]);
-    flags[row] = own | std::exchange(behind, own);
-    if (flags[row] != 0 && row >= patch.rows.begin)
-      flagged = {std::min(flagged.begin, row), row + 1};
+    any |= flags[row] = own | std::exchange(behind, own);
   }
-  return flagged;
+  return any != 0;
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE
@@ -121,8 +118,8 @@ HWY_AFTER_NAMESPACE();
 namespace millrace::inline kernels {
 
 template <class Real>
-Range flag_fast_cells(const Stencil<Real>& velocity, double limit, const RoomWeights& room,
-                      Patch patch, FaceSearch<Real>& search, ByRow<RowFlags>& flags) {
+bool flag_fast_cells(const Stencil<Real>& velocity, double limit, const RoomWeights& room,
+                     Patch patch, FaceSearch<Real>& search, ByRow<RowFlags>& flags) {
   return MILLRACE_CHOSEN(flag_fast_cells<Real>)(velocity, limit, room, patch, search, flags);
 }
 MILLRACE_IN_BOTH_PRECISIONS(flag_fast_cells);

@@ -21,9 +21,9 @@ struct FaceSearch {
 };
 
 // Flags wherever an upper face of the patch, or one just behind it, has |v| above `limit` times the
-// room of either of its cells. Returns the rows from the first with a flag to the last.
+// room of either of its cells. Returns false if there is none.
 template <class Real>
-Range flag_fast_cells(const Stencil<Real>& velocity, double limit, const RoomWeights& room,
-                      Patch patch, FaceSearch<Real>& search, ByRow<RowFlags>& flags);
+bool flag_fast_cells(const Stencil<Real>& velocity, double limit, const RoomWeights& room,
+                     Patch patch, FaceSearch<Real>& search, ByRow<RowFlags>& flags);
 
 }  // namespace millrace::inline kernels

@@ -74,16 +74,16 @@ void expect_plain_flags(Index cells, Index margin) {
   Index flagged = 0;
   for (Index j = 0; j + 1 < RandomPlanes<Real>::kPlanes; ++j) {
     ByRow<RowFlags> found;
-    const Range rows = flag_fast_cells<Real>({{}, planes.plane(j), planes.plane(j + 1)},
-                                             RandomPlanes<Real>::kLimit, RandomPlanes<Real>::kRoom,
-                                             planes.patch, known, found);
+    const bool any = flag_fast_cells<Real>({{}, planes.plane(j), planes.plane(j + 1)},
+                                           RandomPlanes<Real>::kLimit, RandomPlanes<Real>::kRoom,
+                                           planes.patch, known, found);
+    const Index before = flagged;
     const ByRow<RowFlags> expected = planes.fast_above(j);
     for (Index k = planes.patch.rows.begin; k < planes.patch.rows.end; ++k) {
       EXPECT_EQ(found[k], expected[k]);
-      EXPECT_TRUE(expected[k] == 0 || rows.contains(k));
       flagged += std::popcount(expected[k]);
     }
-    EXPECT_TRUE(rows.empty() || (expected[rows.begin] != 0 && expected[rows.end - 1] != 0));
+    EXPECT_EQ(any, flagged > before);
   }
   EXPECT_GT(flagged, 0);
 }
