@@ -1,5 +1,7 @@
 #include "case/ambient.hpp"
 
+#include <cmath>
+
 #include "base/wrong_bits.hpp"
 #include "case/fringe.hpp"
 #include "case/relief.hpp"
@@ -28,7 +30,9 @@ Case ambient_of(Case settings) {
                 .buoyancy = scalar.buoyancy,
                 .initial = *value};
   settings.initial.kind = Fringe::of(settings).profile.value_or(settings.initial.kind);
-  settings.own.edit<Fringe::Settings>() = {};
+  // It keeps the artificial cells, so that two equal flows find the same errors, and stay equal.
+  Fringe::Settings& fringe = settings.own.edit<Fringe::Settings>();
+  fringe = {.x = fringe.x, .z = fringe.z};
   settings.own.edit<terms::Turbines::Settings>() = {};
   settings.own.edit<terms::Forces::Settings>() = {};
   settings.own.edit<Relief>() = {};
@@ -52,13 +56,21 @@ std::optional<double> value_on_entry(const Case& settings, const ScalarSettings&
   return found == values.end() ? std::nullopt : std::optional(found->second);
 }
 
-bool is_artificial(const Case& settings, Index k, Index i) {
-  const auto holds = [](const std::optional<Fringe::Span>& span, Index cell, double size) {
-    const double centre = (static_cast<double>(cell) + 0.5) * size;
-    return span && centre > span->front() && centre < span->back();
+Gaps artificial_cells(const Case& settings, double first_x) {
+  const auto gap_of = [](const std::optional<Fringe::Span>& span, double first, double size,
+                         Index period) {
+    if (!span) return Gap{};
+    const auto after = [&](double place) { return std::lround((place - first) / size); };
+    return Gap{after(span->front()), after(span->back()) - after(span->front()), period};
   };
   const Fringe::Settings& fringe = Fringe::of(settings);
-  return holds(fringe.x, i, settings.grid.dx()) || holds(fringe.z, k, settings.grid.dz());
+  const Grid& grid = settings.grid;
+  return {gap_of(fringe.z, 0, grid.dz(), grid.nz), gap_of(fringe.x, first_x, grid.dx(), grid.nx)};
+}
+
+bool is_artificial(const Case& settings, Index k, Index i) {
+  const Gaps gaps = artificial_cells(settings, 0);
+  return gaps.z.holds(k) || gaps.x.holds(i);
 }
 
 // The fluid in a wake, or near a wall, is slower than the bulk.

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "case/case.hpp"
+#include "grid/gap.hpp"
 
 namespace millrace::inline cases {
 
@@ -37,8 +38,10 @@ class Ambient {
 // The value with which a scalar enters, if the case gives one.
 std::optional<double> value_on_entry(const Case& settings, const ScalarSettings& scalar);
 
-// Whether that column of cells, in the walls' frame, is where the ambient flow is brought in. The
-// flow there means nothing.
+// Those whose centres lie where the ambient flow is brought in, if the first begins at `first_x` in
+// the walls' frame. The flow there means nothing.
+Gaps artificial_cells(const Case& settings, double first_x);
+// Of a column of cells in the walls' frame.
 bool is_artificial(const Case& settings, Index k, Index i);
 
 // By then the start has left the box. It is 0 in a periodic one.

@@ -28,7 +28,7 @@ Span read_span(const Entry& entry, double length, Index cells) {
   if (with_rounding(span[1] - span[0]) < least)
     entry.reject(fmt::format("must rise by at least {} cells, or {:.4g}, as {} does", kFewestCells,
                              least, example));
-  if (with_rounding(span[1] - span[0]) >= length)
+  if (length - (span[1] - span[0]) < 2 * length / static_cast<double>(cells))
     entry.reject(fmt::format("leaves no flow outside the fringe; give one such as {}", example));
   return span;
 }

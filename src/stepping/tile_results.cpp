@@ -33,7 +33,9 @@ void TileResults<Real>::once_final(int stage, Index j) {
       measure_bend(bends, tables.spacings[j], rows, own.scalar->bends.of(sheets_.tile, j));
     else
       sum_bends(bends, tables.mean_bends[j], sheets_.pressures(j), tables.pressure_scale,
-                tables.spacings[j], rows, tables.bends.of(sheets_.tile, j));
+                tables.spacings[j], rows,
+                tables.unbent.from(sheets_.tile.z.begin, sheets_.tile.x.begin),
+                tables.bends.of(sheets_.tile, j));
     own.older_of(stage).unpin(j, rows);
     own.level(stage).unpin(j, rows);
   }

@@ -173,9 +173,11 @@ const SweepTotals& Totals::finish(const SweepTables& tables) {
   if (sweep.delivers) finish_planes(tables);
   if (!sweep.stages.empty() && sweep.stages.back().has_older()) {
     totals_.peaks.scalar_error = worst_scalar_error(sweep.time, sweep.stages.back().dt);
+    const Index counted =
+        (block_.grid.nx - tables.unbent.x.cells) * (block_.grid.nz - tables.unbent.z.cells);
     const auto mean_of = [&](double bends) {
       return static_cast<double>(tables.bend_stride) * bends /
-             (height_of(block_.grid) * static_cast<double>(block_.grid.nx * block_.grid.nz));
+             (height_of(block_.grid) * static_cast<double>(counted));
     };
     // The loss and the gain have opposite signs, so the larger bounds what is left of the two.
     totals_.peaks.false_energy = mean_of(

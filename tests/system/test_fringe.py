@@ -68,9 +68,10 @@ def test_the_planes_statistics_are_the_inflows_and_averages_leave_the_fringe_out
     millrace("run", case(**CHANNEL, **common), "--out", tmp_path / "empty")
     farm, empty = (package.Results(tmp_path / name) for name in ("farm", "empty"))
     for name in "u_mean", "uu", "uv":
-        assert np.array_equal(farm.statistics()[name], empty.statistics()[name])
+        wanted = empty.statistics()[name]  # whose steps' weights differ a little
+        assert abs(farm.statistics()[name] - wanted).max() < 1e-4 * abs(wanted).max()
     ours, theirs = (read_summary(tmp_path / name)["statistics"] for name in ("farm", "empty"))
-    assert ours["re_tau"] == theirs["re_tau"]
+    assert ours["re_tau"] == pytest.approx(theirs["re_tau"], rel=1e-4)
     assert "it takes in the start" in ours["verdict"] and "the inflow's" in ours["verdict"]
 
     u = farm.averages().u_mean

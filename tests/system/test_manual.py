@@ -23,7 +23,7 @@ def test_the_example_case_and_its_additions_are_accepted(tmp_path):
     assert "256 x 128 x 128" in millrace("plan", tmp_path / "case.toml").stdout
 
 
-@pytest.mark.parametrize("number", range(4), ids=["surface layer", "farm", "rough", "gust"])
+@pytest.mark.parametrize("number", range(3), ids=["surface layer", "rough", "gust"])
 def test_each_example_flow_is_accepted(tmp_path, number):
     cases = examples((ROOT / "docs/research/flows.md").read_text(), "toml")
     (tmp_path / "case.toml").write_text(cases[number])

@@ -11,7 +11,7 @@ from test_manual import examples
 
 PAGE = (ROOT / "docs/research/flows.md").read_text()
 SMALLER = {
-    "farm": {"[96, 48, 96]": "[64, 24, 48]", "300.0": "2.0", "60.0": "0.0"},
+    "farm": {"[192, 48, 96]": "[128, 24, 48]", "400.0": "1.0", "100.0": "0.0"},
     "rough": {"[96, 50, 32]": "[36, 24, 12]", "30.0": "0.2", "= 8.0": "= 0.0"},
     "gust": {"[96, 48, 96]": "[16, 16, 16]", "40.0": "3.0", "120.0 + 40 * n": "0.7 + 1.1 * n",
              "range(8)": "range(3)"},
@@ -29,12 +29,14 @@ def run_script(code, folder):
 
 
 def run_study(name, folder):
-    case = next(text for text in examples(PAGE, "toml") if f'name = "{name}"' in text)
-    code = script_with(f"{name}.toml")
+    stem = "farm180" if name == "farm" else name
+    cases = [*examples(PAGE, "toml"), (ROOT / "cases/farm180.toml").read_text()]
+    case = next(text for text in cases if f'name = "{stem}"' in text)
+    code = script_with(f"{stem}.toml")
     for large, small in SMALLER[name].items():
         assert large in case + code
         case, code = case.replace(large, small), code.replace(large, small)
-    (folder / f"{name}.toml").write_text(case)
+    (folder / f"{stem}.toml").write_text(case)
     run_script(code, folder)
     assert (folder / f"{name}.png").exists()
 

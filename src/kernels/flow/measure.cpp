@@ -96,7 +96,7 @@ void measure_plane(const Stencil<Real>& velocity, const MeansAround& means, cons
 template <class Real>
 HWY_FLATTEN void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean,
                            const PressurePlanes<Real>& pressures, double scale,
-                           const Spacing& spacing, Patch own, CellBends* groups) {
+                           const Spacing& spacing, Patch own, const Gaps& gaps, CellBends* groups) {
   const Spread<Real> all;
   const BendSheets<Real> sheets = velocity;
   const PressurePlanes<Real> planes = pressures;
@@ -105,10 +105,19 @@ HWY_FLATTEN void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean,
   const Vector<Real> v_height = all(spacing.per_dy / spacing.per_gap);
   const auto squared = [&](Vector<Real> u, Vector<Real> v, Vector<Real> w)
                            HWY_ATTR { return multiply_add(v_height * v, v, squares(u, w)); };
+  const Index into_gap = wrap(-gaps.x.first, gaps.x.period);
+  const auto counted = [&](Index i, Vector<Real> value) HWY_ATTR {
+    if (gaps.x.cells == 0) return value;
+    const Vector<Real> place = hn::Iota(LanesOf<Real>(), static_cast<Real>(into_gap + i));
+    const Vector<Real> again = place - all(gaps.x.period);
+    return hn::IfThenZeroElse(hn::IfThenElse(again < all(0), place, again) < all(gaps.x.cells),
+                              value);
+  };
   for_each_group(own, [&](Range rows, Index group) HWY_ATTR {
     LineSum<Real> of_velocity;
     LineSum<Real> of_pressure;
     for (Index k = rows.begin; k < rows.end; ++k) {
+      if (gaps.z.cells > 0 && gaps.z.holds(k)) continue;
       const RowPlaces row = own.around(k);
       along_line<Real>(own.cells.size(), [&](Index i, auto inside) MILLRACE_INLINED {
         const auto change = [&](Shift shift) HWY_ATTR {
@@ -120,8 +129,8 @@ HWY_FLATTEN void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean,
           bend[c] = bend_at(sheets, c, row.here + i) + all(of_mean.of(c));
           push[c] = per_gap[c] * (change({}) - change(-along(c)));
         }
-        of_velocity.add(inside(squared(bend[kU], bend[kV], bend[kW])));
-        of_pressure.add(inside(squared(push[kU], push[kV], push[kW])));
+        of_velocity.add(inside(counted(i, squared(bend[kU], bend[kV], bend[kW]))));
+        of_pressure.add(inside(counted(i, squared(push[kU], push[kV], push[kW]))));
       });
     }
     groups[group] = {of_velocity.total() / spacing.per_dy, of_pressure.total() / spacing.per_dy};
@@ -172,8 +181,8 @@ MILLRACE_IN_BOTH_PRECISIONS(measure_plane);
 template <class Real>
 void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean,
                const PressurePlanes<Real>& pressures, double scale, const Spacing& spacing,
-               Patch own, CellBends* groups) {
-  MILLRACE_CHOSEN(sum_bends<Real>)(velocity, of_mean, pressures, scale, spacing, own, groups);
+               Patch own, const Gaps& gaps, CellBends* groups) {
+  MILLRACE_CHOSEN(sum_bends<Real>)(velocity, of_mean, pressures, scale, spacing, own, gaps, groups);
 }
 MILLRACE_IN_BOTH_PRECISIONS(sum_bends);
 

@@ -1,6 +1,7 @@
 // Sums and maxima over a tile's own cells. Each kernel fills one entry for each group of rows.
 #pragma once
 
+#include "grid/gap.hpp"
 #include "kernels/flow/sheet.hpp"
 
 namespace millrace::inline kernels {
@@ -47,11 +48,11 @@ struct CellBends {
 };
 
 // The pressures are read one cell back each way. Their bend is `scale` times the gradient of their
-// difference.
+// difference. The gaps count from the patch's first cell.
 template <class Real>
 void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean,
                const PressurePlanes<Real>& pressures, double scale, const Spacing& spacing,
-               Patch own, CellBends* groups);
+               Patch own, const Gaps& gaps, CellBends* groups);
 
 // Sums the divergence times the velocity at the cells' centres: the momentum that advection makes
 // out of nothing while the velocity has a divergence.

@@ -49,22 +49,18 @@ CellMap map_of(double lx, double lz, Index nx, Index nz,
   return {{{0, 1}, {0, nz}, {0, nx}}, values};
 }
 
-TEST(Fringe, WithNothingInTheBoxTheFlowHasTheBitsOfItsPrecursorAndOfAPeriodicFlow) {
+TEST(Fringe, WithNothingInTheBoxTheFlowHasTheBitsOfItsPrecursor) {
   const std::string_view heat = "scalars = [{name = 'heat', bottom_flux = 1e-3, buoyancy = 0.1}]";
   for (const Method method : kMethods)
     for (const std::string_view drive : {kWind, {"flow.re_bulk = 2000"}, {"flow.re_tau = 120"}}) {
-      const Plan plan{method, 30, 2, 2};
-      Outcome periodic = simulate(case_from({kChannel, drive, heat}), plan);
       Outcome fed =
           simulate(case_from({kChannel, drive, heat, "inflow.kind = 'precursor'",
                               "inflow.x = [6, 9]", drive == kWind ? "inflow.z = [1, 2]" : ""}),
-                   plan);
-      for (const auto& [name, values] : periodic.arrays.values()) {
-        EXPECT_TRUE(values == fed.arrays.values().at(name)) << name << drive;
-        EXPECT_TRUE(values == fed.arrays.values().at("precursor_" + name)) << name << drive;
-      }
-      EXPECT_EQ(fed.rows.back().time, periodic.rows.back().time);
-      EXPECT_EQ(fed.rows.back()["inflow_re_tau"], periodic.rows.back().re_tau);
+                   {method, 30, 2, 2});
+      const auto& arrays = fed.arrays.values();
+      for (const std::string name : {"u", "v", "w", "p", "scalar_heat"})
+        EXPECT_TRUE(arrays.at(name) == arrays.at("precursor_" + name)) << name << drive;
+      EXPECT_EQ(fed.rows.back()["inflow_re_tau"], fed.rows.back().re_tau);
     }
 }
 
@@ -102,6 +98,15 @@ TEST(Fringe, AWakeDoesNotComeRoundAndTheFlowRateIsTheInflows) {
     EXPECT_LT(deficit_between(8, 9), 0.01) << kind;
     EXPECT_NEAR(outcome.rows.back().bulk_velocity, 1, 0.003) << kind;
   }
+}
+
+// Its pressure passes through the moving grid far faster than that of any eddy.
+TEST(Fringe, TheNarrowestTakesUnderAThirdMoreSteps) {
+  const std::string_view drive = "flow.re_bulk = 2000";
+  const auto steps = [&](std::string_view inflow) {
+    return simulate_until(case_from({kChannel, drive, inflow}), kMixed, 12).rows.size();
+  };
+  EXPECT_LT(3 * steps("inflow = {kind = 'mean', x = [7.4, 9]}"), 4 * steps(""));
 }
 
 // Each wave along z of a Gaussian line source in a uniform stream decays as exp(rate x), where
