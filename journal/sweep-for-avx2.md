@@ -65,6 +65,20 @@ ns a point. A floor is the counted vector operations at the rate of instructions
 
 On 192 x 256 x 96 cells a whole step took 1.35 of a plain one with a scalar, or 1.28 for the median step, and 1.10 over a sinusoid. The aims were 1.25 and 1.2.
 
+## A whole step, on a Xeon
+
+These are a step's processor time over 0.5.0's, with that day's changes to the correction, the coder and the solve. The two builds ran at once on four cores, once, under a load of 220 on 32. So the caches were far colder than in use.
+
+| Pencils of 96 x 512 x 90 | |
+| --- | --- |
+| 2 x 2 with AVX2: natural; thin | 0.87; 0.87 |
+| One with AVX2, natural, in double | 0.97 |
+| The four as one rank of four threads | 0.96, with the threads' waiting |
+| One with AVX-512, thin | **1.11**, and 1.02 and 1.16 in two profiles |
+
+**So with AVX-512 on that processor the sweep has lost.** The copy and the guesses take 4.1 ns a point there, at the speed of its slow third cache, and the other passes save about 3. Neighbours in x by shuffles changed nothing.
+The cure would be to let the first stage read main memory again, or to copy a few rows at a time just ahead of it. Neither was built.
+
 ## What lost
 
 **Strips at the walls** ("Sweep the walls' layers in strips"). The layers went up a few rows at a time, and each level kept its last rows in a ring, so nothing was computed twice and no sheet waited in main memory.
