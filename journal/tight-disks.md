@@ -41,6 +41,9 @@ Two were then tried on real workers with small tmpfs disks, once before and once
 | One of 12 workers in six racks is drained, with disks 62% full | Still `draining` after 240 s | `drained` after 103 s, with disks up to 90% on the way. The save was then exported with two racks wiped |
 | A job on four workers is resumed after a restart, with room for 2.4 saves | One save, and then none for about 50 s | A save every 5 to 10 s from the start |
 
+A third try had coded saves of several finished jobs on disks 59% full. During the drain another worker was away for 10 s, and the coordinator restarted. Disks reached 98% and came back to about 73%, with the drained worker's rack-mate at 77%.
+After 200 s that worker was down to 14%, but still `draining`, and its note asked for more room. The last job's protection was whole. So a drain that begins at three fifths may itself take a disk past three quarters.
+
 ## How much a drain may take
 
 | Limit for a new code | Outcome |
