@@ -251,6 +251,7 @@ void run(const Case& settings, const Options& options, Team& team) {
   const double start = std::min(settings.statistics.start_time.value_or(0), end);
   while (simulation.flow().time < start) {
     simulation.advance();
+    if (simulation.flow().time >= start) simulation.settle();
     while (simulation.take_row()) {
     }
   }
