@@ -76,7 +76,7 @@ These are a step's processor time over 0.5.0's, with that day's changes to the c
 | The four as one rank of four threads | 0.96, with the threads' waiting |
 | One with AVX-512, thin | **1.11**, and 1.02 and 1.16 in two profiles |
 
-**So with AVX-512 on that processor the sweep has lost.** The copy and the guesses take 4.1 ns a point there, at the speed of its slow third cache, and the other passes save about 3. Neighbours in x by shuffles changed nothing.
+**So with AVX-512 on that processor the sweep has lost.** The copy and the guesses take 4.1 ns a point there, at the speed of its slow third cache, and the other passes save about 3. Neighbours in x by shuffles changed nothing, and fetching the sheets that the copy writes gained under 2%, which is within the noise.
 The cure would be to let the first stage read main memory again, or to copy a few rows at a time just ahead of it. Neither was built.
 
 ## What lost
