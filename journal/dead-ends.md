@@ -34,7 +34,7 @@ as that beside a block does, and `fluid/share` is unchanged. A stored job has no
 the worst point of the lone wall. 0.55% was enough for turbulence, but let 1.3% through that wall after a jump of the drive, where a test asks for 1%. So it is 0.4%.
 
 **The core crosses at most 0.4 of a cell.** The old limit had hidden this. On a grid at rest the stages damp the core's small eddies, while the dissipation against which that is set lies at the wall.
-`rough` had -2.1% in the core's gradients at 0.46 of a cell, and -0.9% at 0.34. A flat channel with `frame_velocity = 0` has -2.3% from the same cause, which is not changed here.
+`rough` had -2.1% in the core's gradients at 0.46 of a cell, and -0.9% at 0.34. A flat channel with `frame_velocity = 0` has -2.3% from the same cause, which [has a tighter limit](steps-in-wakes.md#that-was-taken-back) now.
 
 ## The result
 
@@ -51,6 +51,18 @@ Each has one or two twins, of about 100 viscous units or fewer. Planes whose rms
 
 The last misses the aim of 6, with an error that is far under the bounds. The limit on the walls' error takes the crests for a wall, and sums the pressure in the ground too. It stays, since the flat wall
 beside a lone hill needs it. The coarse hill and bumps of the first table are still held by the seepage, at steps of 0.012 and 0.010.
+
+Other grounds, which had no part in the tuning, each had one or two twins of four parts. Errors are the worst over the second half of that age.
+
+| Ground | Age | Worst seepage, % of u_tau | Drag | rms velocity | rms gradient |
+| --- | --- | --- | --- | --- | --- |
+| Cubes | 6 | 0.9 | -0.01 | -0.2 | -0.7 |
+| A lone block on a floor of small blocks | 5 | 0.8 | 0.00 | -0.1 | -0.2 |
+| Riblets | 3 | 1.1 | 0.02 | 0.3 | 0.3 |
+| The same in a stored job, with its dead ends | 3 | 1.0 | 0.06 | 0.85 | 0.9 |
+| And with 0.5.0 itself | 3 | 0.75 | 0.06 | 0.80 | 0.8 |
+
+A branch from a field of 0.5.0 closes the dead ends. Over bumps its first drag was within 0.5% of the parent's last, and `fluid/share` was the same.
 
 ## What lost
 

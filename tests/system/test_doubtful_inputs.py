@@ -202,6 +202,16 @@ def test_plan_foresees_the_step_over_a_hill_on_coarse_cells(tmp_path):
     assert read_summary(tmp_path / "flow")["steps"] < 2 * planned
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="plan does not estimate the errors")
+def test_plan_foresees_the_step_on_a_grid_at_rest(tmp_path):
+    final_field(tmp_path / "flow", walls=OPEN["walls"], initial=SYNTHETIC,
+                flow={"re_bulk": 2800, "frame_velocity": 0.0},
+                grid={"size": [3.0, 1.0, 1.5], "cells": [48, 32, 32], "stretch": 1.4},
+                time={"end_time": 3.0})
+    planned = json.loads(millrace("plan", tmp_path / "flow.toml", "--json").stdout)["steps"]
+    assert read_summary(tmp_path / "flow")["steps"] < 1.25 * planned
+
+
 def test_all_rows_of_a_block_have_names_or_none(tmp_path):
     final_field(tmp_path / "flow", grid={"size": [4.0, 2.0, 2.0], "cells": [8, 16, 8]},
                 flow={"re_bulk": 1000}, time={"end_time": 3.0},

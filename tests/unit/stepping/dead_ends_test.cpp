@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "base/json.hpp"
 #include "case/case_file.hpp"
 #include "case/ground.hpp"
@@ -68,6 +70,40 @@ TEST(DeadEnds, AStoredJobKeepsThemAndEachPlaneKeepsItsFluid) {
       missing += now.grid.dy(j) * (closed->components.at(c).volume_share[j] -
                                    open->components.at(c).volume_share[j]);
     EXPECT_NEAR(missing, 0, 1e-7);
+  }
+}
+
+// So the closed faces, which may lie above the surface, are just those that could pass no flow.
+TEST(DeadEnds, RandomGroundKeepsNoneAndLosesNoOtherFace) {
+  constexpr Index kCells = 6;
+  const Box cells{{0, kCells}, {0, kCells}, {0, kCells}};
+  for (unsigned seed = 0; seed < 50; ++seed) {
+    std::mt19937 random(seed);
+    FaceRates given;
+    for (auto& rates : given)
+      for (Index n = 0; n < cells.size(); ++n)
+        rates.push_back(n < cells.size() - kCells * kCells && random() % 3 > 0 ? kRateInSolid : 0);
+    FaceRates rates = given;
+    close_dead_ends(cells, rates);
+    // A face between two cells that have other open faces must be open too.
+    std::vector<int> open(cells.size());
+    const auto for_each_face = [&](const auto& visit) {
+      for (Index n = 0; n < cells.size(); ++n) {
+        const Index i = n % kCells, k = n / kCells % kCells;
+        visit(kU, n, n - i + wrap(i - 1, kCells));
+        visit(kW, n, n + kCells * (wrap(k - 1, kCells) - k));
+        if (n >= kCells * kCells) visit(kV, n, n - kCells * kCells);
+      }
+    };
+    for_each_face([&](int c, Index cell, Index behind) {
+      if (rates.at(c)[cell] == 0) ++open[cell], ++open[behind];
+    });
+    EXPECT_EQ(std::ranges::count(open, 1), 0);
+    for_each_face([&](int c, Index cell, Index behind) {
+      if (rates.at(c)[cell] == given.at(c)[cell]) return;
+      EXPECT_EQ(given.at(c)[cell], 0);
+      EXPECT_EQ(std::min(open[cell], open[behind]), 0);
+    });
   }
 }
 

@@ -67,6 +67,11 @@ Outcome simulate(const Case& settings, const Plan& plan) {
     } else {
       simulation.start();
     }
+    // Rows that wait are checksummed in each step.
+    const auto take_rows = [&] {
+      const std::lock_guard lock(mutex);
+      while (const std::optional<Row> row = simulation.take_row()) outcome.rows.push_back(*row);
+    };
     for (Index step = 1; step <= plan.steps && simulation.flow().time < plan.end_time; ++step) {
       if (plan.watched)
         simulation.advance(
@@ -75,9 +80,11 @@ Outcome simulate(const Case& settings, const Plan& plan) {
         simulation.advance_unwatched(0);
       if (plan.settle_every > 0 && step % plan.settle_every == 0) simulation.settle();
       if (step <= 3) simulation.verify();
+      take_rows();
     }
     simulation.settle();
     simulation.verify();
+    take_rows();
 
     const std::lock_guard lock(mutex);
     const SimulationState state = simulation.state();
@@ -86,7 +93,6 @@ Outcome simulate(const Case& settings, const Plan& plan) {
       EXPECT_EQ(outcome.scalars, state.scalars);
     }
     outcome.scalars = state.scalars;
-    while (const std::optional<Row> row = simulation.take_row()) outcome.rows.push_back(*row);
   });
   return outcome;
 }

@@ -228,24 +228,43 @@ std::pair<std::string, std::string> turbulent_case(int seed) {
   return {grid_lines(nx, ny, nz, dx, dz, dice.between(1, 2.5), open), rest};
 }
 
+// Two turbines, on as few cells as they may have.
+std::pair<std::string, std::string> farm_case(int seed) {
+  Dice dice(seed);
+  const Index nx = dice.count(24, 49), ny = dice.count(20, 33), nz = dice.count(20, 33);
+  const double dx = dice.between(0.04, 0.1), dz = dice.between(0.035, 0.06);
+  return {grid_lines(nx, ny, nz, dx, dz, dice.between(0.5, 1.2), true),
+          fmt::format("[initial]\nseed = {}\nkind = 'synthetic'\n[flow]\nre_bulk = {}\n"
+                      "[walls]\ntop = 'free-slip'\n[[turbines]]\nposition = [0.2, -0.6, 0.3]\n"
+                      "diameter = 0.45\nrows = 2\nthrust_coefficient = {}\n",
+                      seed, dice.between(2000, 10000), dice.between(0.7, 3))};
+}
+
 // The first steps of a start, or later ones, at the default step or a shorter one.
+void expect_layouts_to_agree(int seed, const std::pair<std::string, std::string>& lines) {
+  const auto& [grid, rest] = lines;
+  Case settings = case_of(grid, rest);
+  settings.time.cfl = std::array{0.25, 1.3, 2.6, 2.6, 2.6, 2.6, 2.6}[seed % 7];
+  for (const Method method : {Method(Scheme::rk3_one_solve), kMixed}) {
+    Outcome saved = simulate(settings, {method, Index{100} * (seed % 5)});
+    Plan plan{.scheme = method, .steps = 100, .saved = &saved};
+    const Outcome whole = simulate(settings, plan);
+    plan.in_x = seed % 3 == 0 ? 1 : 2;
+    plan.in_z = seed % 3 == 1 ? 1 : 2;
+    const Outcome cut = simulate(settings, plan);
+    const double gap = std::max(distance(whole.arrays, cut.arrays),
+                                std::abs(whole.rows.back().time - cut.rows.back().time));
+    EXPECT_LT(gap, method.either(1e-10, 1e-4)) << grid << "\n" << rest;
+  }
+}
+
 TEST(Scan, LayoutsAgreeForAHundredSteps) {
-  for_each_seed(10, [](int seed) {
-    const auto [grid, rest] = turbulent_case(seed);
-    Case settings = case_of(grid, rest);
-    settings.time.cfl = std::array{0.25, 1.3, 2.6, 2.6, 2.6, 2.6, 2.6}[seed % 7];
-    for (const Method method : {Method(Scheme::rk3_one_solve), kMixed}) {
-      Outcome saved = simulate(settings, {method, Index{100} * (seed % 5)});
-      Plan plan{.scheme = method, .steps = 100, .saved = &saved};
-      const Outcome whole = simulate(settings, plan);
-      plan.in_x = seed % 3 == 0 ? 1 : 2;
-      plan.in_z = seed % 3 == 1 ? 1 : 2;
-      const Outcome cut = simulate(settings, plan);
-      const double gap = std::max(distance(whole.arrays, cut.arrays),
-                                  std::abs(whole.rows.back().time - cut.rows.back().time));
-      EXPECT_LT(gap, method.either(1e-10, 1e-4)) << grid << "\n" << rest;
-    }
-  });
+  for_each_seed(10, [](int seed) { expect_layouts_to_agree(seed, turbulent_case(seed)); });
+}
+
+// The first seed is one that a longer step broke.
+TEST(Scan, LayoutsAgreeAmongTurbines) {
+  for_each_seed(1, [](int seed) { expect_layouts_to_agree(seed + 5, farm_case(seed + 3)); });
 }
 
 }  // namespace

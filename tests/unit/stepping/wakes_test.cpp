@@ -24,23 +24,40 @@ std::string farm_of(std::string_view thrust) {
       thrust);
 }
 
-TEST(Wakes, OnlyTheirTurbulencePassesTheLimitOnTheEnergyAndThenWithTheLongWeights) {
-  constexpr double kPlain = 0.01;
-  const auto expect = [](const std::string& more, double turbulence, double longer) {
-    const Case settings = channel_with(more);
-    const Peaks peaks{.turbulence = turbulence,
-                      .shear = 10,
-                      .energy_error = most_energy_error(settings) / std::pow(kPlain, 3)};
-    const StepSize rule(settings);
-    const double step = rule.choose(peaks, 0);
-    EXPECT_NEAR(step / kPlain, longer, 1e-9) << more;
-    EXPECT_EQ(rule.accurate_steps(peaks).long_share(step), longer > 1 ? 1 : 0) << more;
-  };
-  expect(farm_of("1.33"), 1, 2);
-  expect("canopy = { height = 0.1, drag = 2 }", 1, 1.3);
-  expect(farm_of("1.33"), 0, 1);
-  expect(farm_of("0.01"), 1, 1);
-  expect("", 1, 1);
+constexpr double kPlain = 0.01;
+constexpr double kErrorOfPlain = 0.0025 / (kPlain * kPlain * kPlain);
+constexpr const char* kCanopy = "canopy = { height = 0.1, drag = 2 }";
+constexpr const char* kGridAtRest = "flow.frame_velocity = 0\n";
+
+// The step is that many times kPlain, and has the long weights only if it is longer.
+void expect_step(const std::string& more, const Peaks& peaks, double longer) {
+  const StepSize rule(channel_with(more));
+  const double step = rule.choose(peaks, 0);
+  EXPECT_NEAR(step / kPlain, longer, 1e-9) << more;
+  EXPECT_EQ(rule.accurate_steps(peaks).long_share(step), longer > 1 ? 1 : 0) << more;
+}
+
+TEST(Wakes, DoNotPassTheLimitOnTheEnergy) {
+  const Peaks peaks{.turbulence = 1, .shear = 10, .energy_error = kErrorOfPlain};
+  expect_step("", peaks, 1);
+  expect_step(farm_of("1.33"), peaks, 1);
+  expect_step(kCanopy, peaks, 1);
+}
+
+TEST(Wakes, AndALaggingGridKeepThePlainLimitAtTheWalls) {
+  const Peaks peaks{.turbulence = 1, .shear = 10, .wall_error = kErrorOfPlain};
+  expect_step("", peaks, 1.7);
+  expect_step(farm_of("0.01"), peaks, 1.7);
+  expect_step(farm_of("1.33"), peaks, 1);
+  expect_step(kCanopy, peaks, 1);
+  expect_step(kGridAtRest, peaks, 1);
+}
+
+TEST(Wakes, AGridAtRestBearsHalfTheErrorInTheEnergy) {
+  const Peaks peaks{.turbulence = 1, .shear = 10, .energy_error = kErrorOfPlain};
+  expect_step(kGridAtRest, peaks, std::cbrt(0.5));
+  expect_step(kGridAtRest + farm_of("1.33"), peaks, std::cbrt(0.5));
+  expect_step("flow.frame_velocity = 0.5", peaks, 1);
 }
 
 TEST(Wakes, OverRoughGroundTheCoreCrossesLessOfACell) {
