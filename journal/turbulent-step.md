@@ -128,6 +128,6 @@ A step is lengthened only as far as these hold:
 
 If `dt` or `cfl` forces a step past the last two, or past 1.5 plain steps, it goes back to the plain weights by degrees.
 
-Two cautions go with [the table of its errors](../docs/accuracy/step-error.md#the-long-step). The friction of so small a box is low: `fine550` has Re_tau 500, and `thin1000`, which
+Two cautions go with the table of its errors that 0.5.0's manual had. The friction of so small a box is low: `fine550` has Re_tau 500, and `thin1000`, which
 was measured from time 12 on, about 900. The two ensembles are of a build with slightly tighter limits of stability, which
 shortened their mean step by under 1%.
