@@ -118,10 +118,17 @@ In brackets are those for 8, 11 and 10 s, which stand for pencils of 25 million 
 | | Even gaps of 60 s | The worst even gap from 45 to 75 s | Random, 60 s | Random, 120 s |
 | --- | --- | --- | --- | --- |
 | Young's interval | 52% (49) | 52% (0) | 65% (46) | 76% (60) |
-| Halve the expected gap after each attempt that saved nothing (`1146a2ad`) | 52% (49) | 52% (20) | 65% (45) | 76% (60) |
-| **Fit a whole number of saves into the last gap** | 71% (59) | 65% (44) | 65% (46) | 76% (60) |
+| **Halve the expected gap after each attempt that saved nothing** | 52% (49) | 52% (20) | 65% (45) | 76% (60) |
+| Fit a whole number of saves into the last gap (`3476c8f6`) | 71% (59) | 65% (44) | 65% (46) | 76% (60) |
 
-The fit gains nothing where losses are random, and costs under half a point. **So a figure from even gaps is about five points above what random losses would give.**
+**The fit was taken out again, since it gains only at even gaps.** It suited the benchmark, and real losses are not even. The leader's simulation, with 240 losses at each mean gap, agrees:
+
+| Random gaps, with a mean of | 30 s | 60 s | 120 s |
+| --- | --- | --- | --- |
+| The fit | 45.5% | 60.6% | 71.2% |
+| The halving | 45.8% | 60.4% | 71.2% |
+
+The halving stays, because without it an even gap can keep a job from ever saving. **A share from even gaps depends on where the last commit happens to fall, so measure with uneven ones.**
 A cap on the interval, at two thirds of the gap less a commit, also cured gaps of 20 s, but cost large pencils up to six points.
 
 ### The pace
@@ -136,13 +143,13 @@ Four pencils of 96 x 512 x 90 in mixed precision, on two cores, among 12 workers
 The shares are of saved steps over the four minutes from the third loss, against the same run's first 45 s. Saves were not coded.
 There is one run of each, on a machine that other work had overloaded: a step took 0.47 s in the first two columns, and 0.63 s in the last.
 
-| A loss every | 0.5.0 | With the job's own gaps, no pacing, and [quicker noticing](silent-losses.md) | And the fit |
+| A loss every | 0.5.0 | With the job's own gaps, no pacing, and [quicker noticing](silent-losses.md) | And the fit, which is gone |
 | --- | --- | --- | --- |
 | 60 s, with notice and silent in turn | 39% | 65% | 72% |
 | 60 s, silent | 16% | 53% | 69% |
 | 20 s, silent, for two minutes | None, and the save became unreadable | 18% | 15% |
 
-At 20 s only every other attempt saves. Random gaps, larger pencils and separate machines were not run.
+At 20 s only every other attempt saves. On 192 separate machines, with the fit and gaps of 48 to 75 s, a job kept 58%.
 
 ### Not built
 

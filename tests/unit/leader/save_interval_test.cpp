@@ -116,13 +116,13 @@ TEST(SaveInterval, ItOutlastsATakeoverOfTheFirstRankAndAChangeOfLeader) {
   EXPECT_TRUE(run.directive(1).hurries_saves);
 }
 
-TEST(SaveInterval, NoEvenGapBetweenLossesKeepsFallingJustBeforeACommit) {
+TEST(SaveInterval, AJobAdvancesAtEveryEvenGapBetweenLosses) {
   for (const double gap : {17, 20, 23, 45, 50, 55, 60, 65}) {
     Churning run(0);
     run.lose_one_each(gap, 3);
     const double before = run.saved_seconds();
     run.lose_one_each(gap, 4);
-    EXPECT_GT(run.saved_seconds() - before, (gap < 45 ? 0.1 : 0.58) * 4 * gap) << gap;
+    EXPECT_GT(run.saved_seconds() - before, (gap < 45 ? 0.05 : 0.4) * 4 * gap) << gap;
   }
 }
 

@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "base/quantile.hpp"
-
 namespace millrace::leader {
 namespace {
 
@@ -17,9 +15,7 @@ constexpr double kPresumedMachineSeconds = kPresumedFailures * 180 * kDay;
 constexpr double kPresumedCalmSeconds = 20;
 constexpr double kGapsThatEndASpell = 6;  // so long a calm would come by chance one time in 400
 constexpr std::size_t kRemembered = 8;    // saves, and gaps between failures
-// A save that is to commit by some time begins so much earlier.
-constexpr double kLeadInCommits = 1.25;
-constexpr double kLeadSeconds = 1;
+constexpr Index kMostHalvings = 4;
 
 // Of the job's time. Only frequent failures make saves take more than the most. Below the least,
 // rarer saves gain too little to be worth older results.
@@ -61,30 +57,6 @@ double cost_of(std::span<const SaveTiming> timings) {
   const auto count = static_cast<double>(timings.size());
   const double presumed = std::max(kPresumedLoss * most, sum / count);
   return std::max((sum + presumed) / (count + 1), kLeastLoss * most);
-}
-
-double seconds_to_commit(std::span<const SaveTiming> timings, Index points) {
-  if (timings.empty()) return 2 * guess_cost(points);
-  std::vector<double> seconds;
-  for (const SaveTiming& timing : timings) seconds.push_back(timing.to_commit);
-  return median(std::move(seconds));
-}
-
-// Failures that come at even gaps, as in a rolling restart, could fall just before a commit every
-// time. So the interval is adjusted to have a save commit just before the last gap has passed
-// again. Where they come at random that costs next to nothing, since the best interval is a flat
-// optimum.
-double fit_to_last_gap(const Job& job, Index points, double interval) {
-  const Progress& progress = job.progress();
-  if (!job.run || progress.calm_spells.empty()) return interval;
-  const double since = progress.calm_since.value();
-  const double lead =
-      kLeadInCommits * seconds_to_commit(progress.save_timings, points) + kLeadSeconds;
-  const double last_began = std::max(since, job.run->committed[1] - progress.save_seconds);
-  const double left = since + progress.calm_spells.back() - lead - last_began;
-  const bool last_saved_nothing = job.setbacks > 1;
-  const double saves = std::max(std::round(left / interval), last_saved_nothing ? 1.0 : 0.0);
-  return left > 0 && saves > 0 ? left / saves : interval;
 }
 
 }  // namespace
@@ -168,9 +140,11 @@ std::optional<double> save_interval(const Cluster& cluster, const Job& job) {
   if (settings.checkpoint.every_seconds || settings.checkpoint.every_steps) return std::nullopt;
   const AttemptRecord& attempt = *job.next.attempt;
   const Index points = settings.grid.points() / attempt.layout.ranks();
-  const double interval = fit_to_last_gap(
-      job, points,
-      save_interval(job.progress().save_timings, points, seconds_between_failures(cluster, job)));
+  // Failures at even gaps could otherwise come just before each first commit, for ever.
+  const auto halvings = static_cast<int>(std::clamp<Index>(job.setbacks - 1, 0, kMostHalvings));
+  const double interval =
+      save_interval(job.progress().save_timings, points,
+                    std::ldexp(seconds_between_failures(cluster, job), -halvings));
   return job.progress().saved() == attempt.from ? std::min(interval, first_interval(points))
                                                 : interval;
 }
