@@ -179,7 +179,20 @@ Index Line::pulse(bool is_watcher) {
   if (!hears_pulses_) return missed_pulses_ = 0;
   const Index bytes = channel_->progress().bytes_received;
   const bool is_missed = std::exchange(bytes_at_last_pulse_, bytes) == bytes;
-  return missed_pulses_ = is_missed ? missed_pulses_ + 1 : 0;
+  missed_pulses_ = is_missed ? missed_pulses_ + 1 : 0;
+  if (missed_pulses_ >= times_.quiet_pulses) knock();
+  return missed_pulses_;
+}
+
+// TCP doubles its waits, so a cut of just over 3 s silences an open connection for over 6 s. A new
+// one gets through as soon as the cut ends. It has no purpose, and is dropped once it is answered.
+void Line::knock() {
+  const auto on_answer = [this, self = shared_from_this()](Socket /*socket*/, const Agreement&,
+                                                           const std::string& error) {
+    if (error.empty()) missed_pulses_ = 0;
+  };
+  switchboard_.call(address_, {}, on_answer,
+                    static_cast<double>(times_.quiet_pulses) * times_.pulse);
 }
 
 void Line::tick() {

@@ -36,7 +36,7 @@ class Line final : public std::enable_shared_from_this<Line>, private Channel::O
   void answer(Socket socket, const Agreement& agreed);
   void tick();
   // Sends a pulse if the peer `is_watcher`, or says that they have ended. Returns how many the peer
-  // has missed in a row, of any that it sends this way.
+  // has missed in a row, of any that it sends this way, since it last answered a call.
   Index pulse(bool is_watcher);
   bool is_flowing() const { return flowing_; }
   bool is_in_use() const { return mesh_ != nullptr || open_; }
@@ -45,6 +45,7 @@ class Line final : public std::enable_shared_from_this<Line>, private Channel::O
   void call();
   void await_acceptance(const Agreement& agreed);
   void call_later(const std::string& failure);
+  void knock();
   void open(Socket socket, const Agreement& agreed);
   void hang_up();
   void announce();

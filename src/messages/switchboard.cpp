@@ -223,7 +223,8 @@ Switchboard::~Switchboard() {
   if (thread_.joinable()) stop([] {});
 }
 
-void Switchboard::call(const Address& address, const Purpose& purpose, OnCalled done) {
+void Switchboard::call(const Address& address, const Purpose& purpose, OnCalled done,
+                       std::optional<Seconds> timeout) {
   if (stopped_) return;
   const auto greeting = std::make_shared<Greeting>(
       Socket(*context_), Handshake::caller(key_, purpose),
@@ -233,7 +234,7 @@ void Switchboard::call(const Address& address, const Purpose& purpose, OnCalled 
              failure.why.empty() ? std::get<Handshake>(ended).agreement() : Agreement{},
              failure_to_reach(address, failure.why));
       });
-  greeting->enlist(outgoing_, std::nullopt);
+  greeting->enlist(outgoing_, timeout);
   greeting->connect(address, context_);
 }
 

@@ -45,8 +45,9 @@ class Switchboard {
   const std::shared_ptr<asio::io_context>& context() const { return context_; }
   const ClusterKey& key() const { return key_; }
 
-  // It waits for as long as the connection stays open.
-  void call(const Address& address, const Purpose& purpose, OnCalled done);
+  // Without a `timeout`, it waits for as long as the connection stays open.
+  void call(const Address& address, const Purpose& purpose, OnCalled done,
+            std::optional<Seconds> timeout = {});
   // The times are as in Network::connect.
   void call_with_tls(const Address& address, Seconds timeout, Seconds in_queue, OnSecured done);
   // Callers that are refused are not reported. With `on_secured`, one that speaks TLS is answered

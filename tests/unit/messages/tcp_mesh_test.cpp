@@ -283,20 +283,22 @@ TEST(TcpMesh, APeerThatNeverStartsOrFallsSilentIsTheSuspect) {
 }
 
 TEST(TcpMesh, APeerWhosePulsesStopIsToldOfUntilItIsHeardAgainAndTheMeshGoesOn) {
-  const Ports ports(2);
+  Ports ports(2);
+  const Ports unanswered(1);
+  ports.divert(0, unanswered.address(0));
   std::atomic<double> quiet_for = 0;
-  PeerLinks watching = ports.links(0, {.pulse = Seconds(0.01)});
+  PeerLinks watching = ports.links(1, {.pulse = Seconds(0.01)});
   watching.watch_pulses([&](Index /*epoch*/, const std::map<Rank, double>& seconds) {
-    quiet_for = seconds.contains(Rank(1)) ? seconds.at(Rank(1)) : 0;
+    quiet_for = seconds.contains(Rank(0)) ? seconds.at(Rank(0)) : 0;
   });
   // Between its pulses, it is as good as frozen.
-  PeerLinks halting = ports.links(1, {.tick = Seconds(1000), .pulse = Seconds(1)});
+  PeerLinks halting = ports.links(0, {.tick = Seconds(1000), .pulse = Seconds(1)});
   halting.watch_pulses([](Index /*epoch*/, const std::map<Rank, double>& /*seconds*/) {});
   const auto own = watching.join(1, ports.seats()), peer = halting.join(1, ports.seats());
   const Tag tag = own->new_tag();
   const auto talk = [&] {
-    peer->send(Rank(0), tag, {});
-    own->receive(Rank(1), tag);
+    peer->send(Rank(1), tag, {});
+    own->receive(Rank(0), tag);
   };
   talk();
   for (const bool is_quiet : {true, false}) {
@@ -307,6 +309,26 @@ TEST(TcpMesh, APeerWhosePulsesStopIsToldOfUntilItIsHeardAgainAndTheMeshGoesOn) {
     }
   }
   EXPECT_NO_THROW(talk());
+}
+
+// As after a short cut, when TCP waits for seconds before it sends them again.
+TEST(TcpMesh, APeerWhosePulsesAreHeldUpIsNotQuietIfItAnswersACall) {
+  const Ports ports(2);
+  std::atomic<Index> reprieves = 0;
+  PeerLinks watching = ports.links(0, {.silence_ticks = 1000, .pulse = Seconds(0.01)});
+  watching.watch_pulses([&](Index /*epoch*/, const std::map<Rank, double>& seconds) {
+    if (seconds.empty()) ++reprieves;
+  });
+  PeerLinks held_up = ports.links(1, {.tick = Seconds(1000), .pulse = Seconds(1000)});
+  const auto own = watching.join(1, ports.seats()), peer = held_up.join(1, ports.seats());
+  const Tag tag = own->new_tag();
+  peer->send(Rank(0), tag, {});
+  own->receive(Rank(1), tag);
+  held_up.watch_pulses([](Index /*epoch*/, const std::map<Rank, double>& /*seconds*/) {});
+  for (const double deadline = monotonic_seconds() + 20; reprieves < 2;) {
+    ASSERT_LT(monotonic_seconds(), deadline);
+    std::this_thread::sleep_for(Seconds(0.005));
+  }
 }
 
 TEST(TcpMesh, AnOpenConnectionOutlastsItsKeyOnlyIfThePeerHasTheNewOne) {
