@@ -48,27 +48,81 @@ TEST(QuietMembers, LossesOfDifferentMachinesBringNoBackOff) {
   }
 }
 
+TEST(QuietMembers, MembersThatFreezeTogetherNeedASpareEach) {
+  Running run(1);
+  run.rank(1).frozen_until = run.rank(2).frozen_until = run.world.now + 8;
+  run.world.run_for(12);
+  EXPECT_EQ(run.status()["attempt"], 1);
+}
+
+// A job on four workers that has saved shards which are worth fetching ahead.
+struct Saved {
+  explicit Saved(Index spares) : world(4 + spares, 1) {
+    Case settings = small_case(4, kEndless, 100);
+    settings.grid = {6, 3, 128, 256, tanh_faces(64, 0)};
+    world.machines.counts_bytes = true;
+    world.machines.seconds_per_cell /= 128;
+    job = world.submit(settings);
+    world.run_until([&] { return world.seen[job].saved_step > 0; }, 60);
+    world.run_for(2);
+  }
+  Json status() { return world.status(job); }
+  Machine& rank(Index number) { return world.machines.all.at(status()["nodes"][number]); }
+  std::vector<const Machine*> fetchers() {
+    std::vector<const Machine*> found;
+    for (const auto& [name, machine] : world.machines.all)
+      if (machine.fetch_ahead) found.push_back(&machine);
+    return found;
+  }
+
+  World world;
+  JobId job;
+};
+
 TEST(QuietMembers, TheSpareThatWillHaveTheRankFetchesItsShardMeanwhile) {
-  Case settings = small_case(4, kEndless);
-  World world(12, 1);
-  settings.grid = {6, 3, 128, 256, tanh_faces(64, 0)};
-  world.machines.counts_bytes = true;
-  world.machines.seconds_per_cell /= 128;
-  const JobId job = world.submit(settings);
-  world.run_until([&] { return world.seen[job].saved_step > 0; }, 30);
-  Machine& lost = world.machines.all.at(world.status(job)["nodes"][2]);
-  lost.frozen_until = 1e9;
-  world.run_for(4);
-  std::vector<const Machine*> fetchers;
-  for (const auto& [name, machine] : world.machines.all)
-    if (machine.fetch_ahead) fetchers.push_back(&machine);
-  ASSERT_EQ(fetchers.size(), 1);
-  const ProtectTask task = *fetchers[0]->fetch_ahead;
-  EXPECT_EQ(task.record.rank, Rank(2));
-  EXPECT_FALSE(task.directory.contains(lost.info.name));
-  world.run_for(4);
-  EXPECT_EQ(world.status(job)["nodes"][2], fetchers[0]->info.name);
-  EXPECT_EQ(world.status(job)["history"].back()["from_step"], task.dataset.step.value);
+  for (const std::vector<Index>& ranks : {std::vector<Index>{2}, {1, 2}}) {
+    Saved run(8);
+    const NodeName lost = run.rank(2).info.name;
+    for (const Index rank : ranks) run.rank(rank).frozen_until = 1e9;
+    run.world.run_for(4.5);
+    std::map<NodeName, ProtectTask> tasks;
+    for (const Machine* machine : run.fetchers()) tasks[machine->info.name] = *machine->fetch_ahead;
+    EXPECT_LE(tasks.size(), ranks.size());
+    run.world.run_for(3.5);
+    const ProtectTask& task = tasks.at(run.rank(2).info.name);
+    EXPECT_EQ(task.record.rank, Rank(2));
+    EXPECT_FALSE(task.directory.contains(lost));
+    EXPECT_EQ(run.status()["history"].back()["from_step"], task.dataset.step.value);
+  }
+}
+
+TEST(QuietMembers, AWorkerThatCouldNotHoldTheRankIsNoSpare) {
+  Saved run(0);
+  run.world.machines.add().info.memory_bytes = 1 << 20;
+  run.world.run_for(2);
+  run.rank(1).frozen_until = run.world.now + 8;
+  run.world.run_for(4);
+  EXPECT_THAT(run.fetchers(), testing::IsEmpty());
+  run.world.run_for(8);
+  EXPECT_EQ(run.status()["attempt"], 1);
+}
+
+TEST(QuietMembers, WhatASpareHasFetchedDoesNotCostItThePlace) {
+  Index fetches = 0;
+  for (Index mebibytes = 40; mebibytes <= 200; mebibytes += 10) {
+    Saved run(0);
+    Machine& spare = run.world.machines.add();
+    spare.info.disk_bytes = mebibytes << 20;
+    run.world.run_for(2);
+    run.rank(2).frozen_until = 1e9;
+    run.world.run_for(4);
+    if (!spare.fetch_ahead) continue;
+    ++fetches;
+    run.world.run_for(4);
+    EXPECT_EQ(run.status()["state"], "running") << mebibytes;
+    EXPECT_THAT(run.status()["nodes"], testing::Contains(spare.info.name)) << mebibytes;
+  }
+  EXPECT_GT(fetches, 2);
 }
 
 }  // namespace

@@ -41,15 +41,6 @@ void keep_one_arithmetic(const Cluster& cluster, const Job& job, std::vector<Wor
   std::erase_if(candidates, [&](const Worker* worker) { return !worker->has(chosen); });
 }
 
-// The first `count` candidates that have room, or fewer.
-std::vector<Worker*> take_with_room(std::span<Worker* const> candidates, Index count,
-                                    const Estimate& need, Room& room) {
-  std::vector<Worker*> chosen;
-  for (Worker* const worker : candidates)
-    if (std::ssize(chosen) < count && room.take(*worker, need)) chosen.push_back(worker);
-  return chosen;
-}
-
 // Survivors keep their ranks, and so find their shards on their own disks.
 std::vector<Worker*> assign_ranks(const Job& job, const std::vector<Worker*>& chosen) {
   std::unordered_multimap<std::string_view, std::size_t> former(chosen.size());
@@ -121,6 +112,14 @@ void sort_best_first(const Cluster& cluster, const Job& job, std::vector<Worker*
   }
   std::stable_sort(keyed.begin(), keyed.end(), [](auto& a, auto& b) { return a.first < b.first; });
   for (std::size_t i = 0; i < keyed.size(); ++i) candidates[i] = keyed[i].second;
+}
+
+std::vector<Worker*> take_with_room(std::span<Worker* const> candidates, Index count,
+                                    const Estimate& need, Room& room) {
+  std::vector<Worker*> chosen;
+  for (Worker* const worker : candidates)
+    if (std::ssize(chosen) < count && room.take(*worker, need)) chosen.push_back(worker);
+  return chosen;
 }
 
 const Layout* layout_for(const Cluster& cluster, Job& job, Index count) {

@@ -14,6 +14,9 @@ struct Crew {
 
 // For the job's next attempt: sound workers before others, and of those its former members first.
 void sort_best_first(const Cluster& cluster, const Job& job, std::vector<Worker*>& candidates);
+// The first `count` candidates that have room, or fewer.
+std::vector<Worker*> take_with_room(std::span<Worker* const> candidates, Index count,
+                                    const Estimate& need, Room& room);
 
 // The planner's layout for `count` workers, or the job's last one if that has as many.
 const Layout* layout_for(const Cluster& cluster, Job& job, Index count);

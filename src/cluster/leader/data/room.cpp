@@ -185,7 +185,8 @@ Index Room::bytes_of_last_save_on(const Worker& worker) const {
   for (const auto& id : {job_.progress().save, job_.durable->progress.save}) {
     const Dataset* const save = id ? find(cluster_.datasets, *id) : nullptr;
     if (save == nullptr || !save->durable) continue;
-    Index bytes = 0;
+    const std::optional<ProtectTask>& fetch = worker.fetch_ahead;
+    Index bytes = fetch && fetch->dataset == *id ? fetch->record.bytes : 0;
     for (const Rank rank : shards_on(*save, worker.name())) {
       if (save->next.copies.is_bad(rank, worker.name())) continue;
       const ShardRecord& shard = *find_shard(save->next.manifest, rank);

@@ -2,7 +2,7 @@
 
 #include "cluster/leader/crews/staffing.hpp"
 #include "cluster/leader/data/datasets.hpp"
-#include "cluster/leader/machines/disks.hpp"
+#include "cluster/leader/data/room.hpp"
 #include "cluster/leader/machines/health.hpp"
 #include "saving/copy.hpp"
 #include "saving/rebuilding.hpp"
@@ -12,28 +12,30 @@ namespace {
 
 constexpr double kFetchOrderSeconds = 3;  // until the member would be given up
 
-// For how long each has been quiet, of those whose heartbeats are overdue too.
-std::map<Rank, double> quiet_ranks(const Cluster& cluster, const LiveAttempt& run) {
-  std::map<Rank, double> quiet;
+// The ranks whose heartbeats are overdue, and for how long a peer has missed each one's pulses. Of
+// machines that vanish together, most have lost the peer that would say so.
+std::map<Rank, double> absent_ranks(const Cluster& cluster, const LiveAttempt& run) {
+  std::map<Rank, double> absent;
+  for (Rank rank; const Worker* member : run.members) {
+    if (member->heard && !is_responsive(cluster, *member)) absent[rank] = 0;
+    ++rank;
+  }
   for (const auto& [witness, peers] : run.quiet_peers)
-    for (const auto& [rank, seconds] : peers) {
-      if (!Range{0, std::ssize(run.members)}.contains(rank.value)) continue;
-      if (const Worker& member = *run.members[rank.value];
-          member.heard && !is_responsive(cluster, member))
-        quiet[rank] = std::max(quiet[rank], seconds);
-    }
-  return quiet;
+    for (const auto& [rank, seconds] : peers)
+      if (double* const longest = find(absent, rank)) *longest = std::max(*longest, seconds);
+  return absent;
 }
 
-// In the order in which the next attempt would take them.
-std::vector<Worker*> spares_for(Cluster& cluster, const Job& job) {
-  std::vector<Worker*> spares = healthy_workers(cluster);
-  std::erase_if(spares, [&](const Worker* worker) {
+// Up to `count`, in the order in which the next attempt would take them.
+std::vector<Worker*> spares_for(Cluster& cluster, const Job& job, Index count) {
+  std::vector<Worker*> idle = healthy_workers(cluster);
+  std::erase_if(idle, [&](const Worker* worker) {
     return !worker->idle || worker->leaving || !is_responsive(cluster, *worker) ||
-           is_full(*worker) || !worker->has(job.next.attempt->arithmetic);
+           !worker->has(job.next.attempt->arithmetic);
   });
-  sort_best_first(cluster, job, spares);
-  return spares;
+  sort_best_first(cluster, job, idle);
+  Room room(cluster, job);
+  return take_with_room(idle, count, job.run->estimate, room);
 }
 
 // No manifest names that copy, so nothing counts on it. It goes with its save, or as a leftover.
@@ -65,15 +67,17 @@ void take_quiet_peers(Job& job, const AttemptReport& report) {
     job.run->quiet_peers[report.rank] = report.quiet_peers;
 }
 
-// Without a spare nothing is gained by haste, and the member may yet return.
+// Without a spare for each nothing is gained by haste, and the members may yet return.
 Worker* watch_quiet_members(Cluster& cluster, const Job& job) {
-  const std::map<Rank, double> quiet = quiet_ranks(cluster, *job.run);
-  if (quiet.empty()) return nullptr;
-  const std::vector<Worker*> spares = spares_for(cluster, job);
-  if (spares.size() < quiet.size()) return nullptr;
-  for (auto spare = spares.begin(); const auto& [rank, seconds] : quiet) {
+  if (job.run->quiet_peers.empty()) return nullptr;
+  const std::map<Rank, double> absent = absent_ranks(cluster, *job.run);
+  if (absent.empty()) return nullptr;
+  const std::vector<Worker*> spares = spares_for(cluster, job, std::ssize(absent));
+  if (spares.size() < absent.size()) return nullptr;
+  for (auto spare = spares.begin(); const auto& [rank, seconds] : absent) {
     if (seconds >= kLostAfterQuietSeconds) return job.run->members[rank.value];
-    fetch_ahead(cluster, job, rank, **spare++);
+    if (seconds > 0) fetch_ahead(cluster, job, rank, **spare);
+    ++spare;
   }
   return nullptr;
 }
