@@ -37,6 +37,31 @@ A copy that is not complete when the attempt starts is not used. So the gain is 
 My first version let any earlier copy stand in for the shard's owner. If it had been deleted since, and fragments were short, a readable save would have seemed unreadable.
 It now only replaces an owner that has no address, and only for 10 s.
 
+## What a second look found
+
+**A short cut lost steps.** TCP doubles its waits, so a connection that is cut for 3.2 to 6.2 s stays silent for over 6 s. That goes for the pulses and the heartbeats alike, so the two signs
+were not independent. On real links, cuts of 4, 4.5 and 4.9 s each ended the attempt, as did dropping only a member's incoming packets. 0.5.0 outlasted all of them. The leader's model has no such waits, and a frozen process's kernel needs none.
+
+| Option | Why, or why not |
+| --- | --- |
+| Cap TCP's wait at 1 s | It needs Linux 6.15, and would resend needlessly on a jammed link |
+| Linear waits for thin streams | They end after six tries, and the gap then falls at 4.2 to 7.4 s |
+| A worker that has no answer calls the leader anew | Thousands would do so just when the leader is busy |
+| Take any accepted connection as a sign of life | The kernel of a frozen worker accepts them too |
+| **The watcher calls a quiet peer at each pulse, and a handshake counts as one** | At most 20 calls are open, and only after 2.5 s of silence |
+
+Only the last was run, and it outlasted those four cuts. The job still stands until TCP sends again, as it did in 0.5.0.
+
+**The spare was chosen by another rule than the next attempt's.** The leader's simulation showed each of these:
+
+- A worker without the memory or the disk for the rank counted as a spare, so a freeze of 8 s lost steps for nothing.
+- The fetched copy took room that the spare then seemed to lack. It now counts as the spare's part of the last save.
+- Of members that vanish together, only those with a watcher elsewhere were counted. So one spare was enough to give up a rack, and it fetched the shard of a rank that another spare then got.
+
+Most of a rack's shards are still not fetched ahead, since nobody reports those members as quiet. And a spare may fetch in vain before all their heartbeats are overdue.
+
+A fetched copy that was damaged, deleted or outdated cost no time to speak of, and the rows equalled a twin's. Freezes of 4.5 and 4.97 s lost no step on a machine with five times as many busy threads as cores.
+
 ## What each gained
 
 Pencils of 88 MB and links of 100 MB/s, in the runs of [save-interval.md](save-interval.md#measured). Seconds, over the losses a minute apart that had a save to go back to: 8 in 0.5.0, and 17 since.
@@ -49,3 +74,5 @@ Pencils of 88 MB and links of 100 MB/s, in the runs of [save-interval.md](save-i
 
 Two of the 17 took over 8 s, on a machine with three or four times as many busy threads as cores. With a loss every 20 s, four of 12 did, and the worst took 9.3 s.
 A loss before the first save took 10 to 13 s, since the start is computed again.
+On 192 separate machines, seven silent losses stopped a job for 7.4 to 9.7 s, and five of them for over 8 s.
+So the guarantee, which said 8 s for a while, stays at the 25 s to which the fault campaigns hold it.
