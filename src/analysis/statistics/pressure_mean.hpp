@@ -6,7 +6,7 @@
 
 #include "analysis/statistics/plane_sums.hpp"
 #include "analysis/variables.hpp"
-#include "base/bit_sum.hpp"
+#include "base/checksum_of.hpp"
 #include "base/wrong_bits.hpp"
 
 namespace millrace::inline analysis {
@@ -30,20 +30,21 @@ class PressureMean {
   // older pressure has been summed already. Throws WrongBits.
   double later_part(const Flow& flow) {
     if (takes_one_solve_ && last_ && *last_ + 1 == flow.step) {
-      require_same_sum(bit_sum(newer_), of_newer_, "the last step's mean pressure");
+      require_same_sum(sum_of_kept(), kept_, "the last step's mean pressure");
       std::swap(newer_, older_);
     } else {
       sum_planes(flow.p_before, older_);
     }
     sum_planes(flow.p, newer_);
     last_ = flow.step;
-    of_newer_ = bit_sum(newer_);
+    kept_ = sum_of_kept();
     const double newer = part_of(flow.p, newer_);
     return newer + flow.p_weight * (newer - part_of(flow.p_before, older_));
   }
   void forget() { last_.reset(); }
 
  private:
+  std::uint64_t sum_of_kept() const { return checksum_of(takes_one_solve_, last_->value, newer_); }
   // Of the fluctuation.
   void sum_planes(const SplitView& p, std::vector<double>& sums) {
     threads_.for_each(std::ssize(sums), [&](Index j, int) {
@@ -63,7 +64,7 @@ class PressureMean {
   const bool takes_one_solve_;
   std::optional<Step> last_;
   std::vector<double> newer_, older_;
-  BitSum<double> of_newer_ = 0;
+  std::uint64_t kept_ = 0;  // `sum_of_kept`, as of the last flow
 };
 
 }  // namespace millrace::inline analysis

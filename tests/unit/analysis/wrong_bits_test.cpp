@@ -2,7 +2,10 @@
 #include "../../faults/flips/process_memory.hpp"
 #include "case/drives.hpp"
 
+#include <cstring>
+
 #include "analysis/observed_run.hpp"
+#include "analysis/statistics/pressure_mean.hpp"
 #include "case/averages.hpp"
 #include "flipped_bit.hpp"
 
@@ -79,6 +82,28 @@ TEST_F(ObserversChecks, NoVerdictOnConvergenceIsMadeFromWrongSums) {
   run([](Observers& observers, const auto& step) {
     const FlippedBit flipped(last_value(observers.carry().arrays.front()));
     EXPECT_THROW(step(5), WrongBits);
+  });
+}
+
+// Step 6 becomes step 7, so that its sums would pass for those of step 8's older pressure.
+TEST(PressureMean, AFlipInTheStepOfItsKeptSumsIsFound) {
+  const Case settings = small_channel("");
+  const Layout layout =
+      Layout::even(settings.grid, 1, 1, PressureMethod::surface, Scheme::rk3_one_solve);
+  run_in_process(layout, 1, [&](Team& team) {
+    Simulation simulation(settings, team);
+    PressureMean mean(settings.grid, team);
+    simulation.start();
+    const auto flow_at = [&](Step step) {
+      while (simulation.flow().step < step) simulation.advance();
+      return simulation.flow();
+    };
+    const Step kept(6);
+    mean.own_part(flow_at(kept));
+    const void* copy = memmem(&mean, sizeof mean, &kept, sizeof kept);
+    ASSERT_NE(copy, nullptr);
+    const FlippedBit flipped(*static_cast<const Step*>(copy));
+    EXPECT_THROW(mean.later_part(flow_at(kept + 2)), WrongBits);
   });
 }
 
