@@ -64,7 +64,8 @@ Index stepping_workers(const Case& settings, Index wanted, const MachineFigures&
   // Smaller jobs are trials, whose count is meant as given, and mostly share one host.
   constexpr Index kLeastPointsEach = 500'000;
   constexpr Index kMostLeftOver = 15;
-  constexpr double kClearlyFaster = 0.97;
+  // So a step on 13 workers or more costs at most a tenth more worker time than on one fewer.
+  constexpr double kClearlyFaster = 0.985;
   if (settings.resources.layout) return wanted;
   const Index fewest = fewest_workers(settings, wanted);
   if (settings.grid.points() < kLeastPointsEach * wanted) {
