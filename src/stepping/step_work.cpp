@@ -37,22 +37,21 @@ Box largest_block(const Grid& grid, const Layout& layout) {
       {0, grid.ny()}, {0, ceil_div(grid.nz, layout.in_z())}, {0, ceil_div(grid.nx, layout.in_x())}};
 }
 
-// In one plane of a stage, on average.
-double cells_swept(const Box& block, Index stages, Index vector) {
+struct Swept {
+  double cells;  // in one plane of a stage, on average
+  double largest_sheet;
+};
+
+Swept swept_in(const Box& block, Index stages, Index vector) {
   // A corner stands for a huge block, whose tiles would take seconds to list.
   constexpr Index kLongestSide = 1024;
   const Box corner = block.intersect({block.y, {0, kLongestSide}, {0, kLongestSide}});
+  const Tiling tiling(corner, Layout::of_ranks(1, 1), 1, vector);
   Index cells = 0;
-  for (const Tile& tile : Tiling(corner, Layout::of_ranks(1, 1), 1, vector).tiles)
+  for (const Tile& tile : tiling.tiles)
     cells += (tile.z.size() + stages) * pitch_with_ghosts(tile.x.size(), vector);
-  return static_cast<double>(cells) * block.size() / corner.size();
-}
-
-template <class Real>
-double largest_sheet(const Box& block) {
-  const Index plane =
-      with_margins(block.z).size() * pitch_with_ghosts(block.x.size(), kVectorValues<Real>);
-  return static_cast<double>(std::min(plane, kMostInSlot * kVectorValues<Real>));
+  return {static_cast<double>(cells) * block.size() / corner.size(),
+          static_cast<double>(tiling.largest_sheet)};
 }
 
 // The planes that the band joins, or that are so thin that v often has an excess there.
@@ -131,8 +130,9 @@ StepWork work_in(const Case& settings, const Layout& layout) {
   const PressureWork solve = pressure_work<Real>(settings.grid, layout, settings.solver.exchange);
   const double arrays = (one_solve ? 2 : 4) * fields + 2;
   const double sheets = (4 + scalars) * (joined.tallest_system + 2 * stages);
-  const double sweep = effort * stages * cells_swept(block, depth, kVectorValues<Real>) *
-                       (ny * kStageSeconds + joined.count * kJoinedSeconds);
+  const Swept swept = swept_in(block, depth, kVectorValues<Real>);
+  const double sweep =
+      effort * stages * swept.cells * (ny * kStageSeconds + joined.count * kJoinedSeconds);
   // The busiest rank may lie wholly where the ambient flow is blended in.
   const double blend = has_ambient(settings) ? fields * kBlendSeconds : 0;
   const double projection = points * (kProjectionSeconds + blend) + ghosts * kGhostSeconds;
@@ -150,7 +150,7 @@ StepWork work_in(const Case& settings, const Layout& layout) {
           .messages = solves * (2 * neighbours + sums + solve.messages),
           .exchanges = solves * (std::min(neighbours, 1.0) + solve.exchanges),
           .memory_bytes = sizeof(Real) * (arrays * Field<Real>::values_for(block) +
-                                          sheets * kComponents * largest_sheet<Real>(block)) +
+                                          sheets * kComponents * swept.largest_sheet) +
                           2 * ghosts * kGhostBytes<Real> + solve.memory_bytes +
                           bytes_of_ground(settings),
           .state_bytes = points * saved_bytes_per_point(settings)};

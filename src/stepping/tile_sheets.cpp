@@ -9,15 +9,6 @@ static_assert(std::ssize(kStages) == kMostStages);
 // other stages hold a few more.
 Index most_sheets(Index ny) { return 4 * (ny + 2) + 4 * (kMostStages + 1); }
 
-template <class Real>
-Index largest_sheet(const Tiling& tiling) {
-  Index values = 0;
-  for (const Tile& tile : tiling.tiles)
-    values = std::max(values, with_margins(tile.z).size() *
-                                  round_up(with_margins(tile.x).size(), kVectorValues<Real>));
-  return values;
-}
-
 Index most_rows_of(const Tiling& tiling) {
   Index rows = 0;
   for (const Tile& tile : tiling.tiles) rows = std::max(rows, with_margins(tile.z).size());
@@ -32,9 +23,9 @@ TileSheets<Real>::TileSheets(SweepTables& given, const Tiling& tiling, Index dep
       ny(given.grid.ny()),
       depth_(depth),
       most_rows_(most_rows_of(tiling)),
-      of_three_(most_sheets(ny), kComponents, largest_sheet<Real>(tiling)),
+      of_three_(most_sheets(ny), kComponents, tiling.largest_sheet),
       of_one_(std::ssize(given.scalars) * most_sheets(ny) + kMostStages * ny, 1,
-              largest_sheet<Real>(tiling)) {
+              tiling.largest_sheet) {
   const auto queues = [&](Index count, SheetPool<Real>& pool) {
     return std::vector(count, SheetQueue<Real>(pool, ledger, ny));
   };

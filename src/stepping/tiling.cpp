@@ -122,6 +122,9 @@ Tiling::Tiling(const Box& block, const Layout& layout, int threads, Index vector
     chosen = std::move(even);
   std::ranges::stable_sort(chosen, {}, &Tile::needs);
   for (Index n = 0; Tile & tile : chosen) tile.number = n++;
+  for (const Tile& tile : chosen)
+    largest_sheet = std::max(
+        largest_sheet, with_margins(tile.z).size() * pitch_with_ghosts(tile.x.size(), vector));
   tiles = std::move(chosen);
 }
 

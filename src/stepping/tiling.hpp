@@ -30,8 +30,9 @@ struct Tiling {
   // Those that need this part of the halo, and no more.
   std::span<const Tile> needing(HaloPart part) const;
 
-  Table<Tile> tiles;  // in order of their needs
-  Index groups = 0;   // in a plane
+  Table<Tile> tiles;        // in order of their needs
+  Index groups = 0;         // in a plane
+  Index largest_sheet = 0;  // the most values that a tile has in a slot
 };
 
 // A T for each group of rows in each plane of a block.
