@@ -95,10 +95,26 @@ core of a busy machine. The second column stands for the slowest rank of a large
 Of 120 random flips in a job with a precursor, 31 were caught, 88 were harmless, and one got through. Some 85 more, with `--attribute`, had none that did,
 so its place is unknown.
 
+## What a trial from the manual found
+
+- **A scalar with a value of its own had the figures of its stand-in.** A case with `bottom_flux = 0.001` was told that its wall flux and Nusselt number were 0.
+  Its statistics of whole planes are now withheld.
+- **`profile = "turbulent"` was a parabola** up to a bulk Reynolds number of 4,000, since such a start goes through transition. At 2,800 the inflow had Re_tau 91.
+  It is now Reichardt's wherever the start would turn turbulent.
+- **A precursor that began from an exported field took the plume too,** and had no way to lose it, so the inflow was no longer clean. A scalar that only maps make uneven
+  now starts anew in such a precursor. `conversion` says so, and also names a precursor that is left out.
+- **A source in the fringe was undone without a word.** A map is now refused if its mean size outside is under half of that over the box.
+  To refuse any value there would forbid a uniform source, and a Gaussian's tail. A decay in the fringe is harmless.
+
+With nothing in the box, 30 fixed steps stayed within 2e-5 of a periodic job in double, and had its very bits under a gradient, a reversing ramp, a geostrophic wind with
+stratification, Couette flow, a wave on the walls and a canopy. A turbine in a veering wind, with both fringes, had the same bits on 1 and 3 threads, and was within 2e-15 on 3 x 2 ranks.
+
 ## Left out, and open
 
 - `rk3` is refused. So are averages along a fringe, and a changing drive with `"mean"`.
-- A start's first pressure lacks the fringe's. So a branch's first step is kicked there. In the law of branches that left 0.14% of the bulk velocity beside a
+- A laminar flow with heated walls and a scalar that enters cold took 359 steps, where a periodic one took 62. Probably `settling_rate` takes the diffusion of a
+  plane's mean for its change, though the fringe balances it. A turbulent one took 197 against 192.
+- A start's first pressure lacks the fringe's. So [a branch's first step is kicked there](bugs/a-branch-is-kicked-in-the-fringe.md). In the law of branches that left 0.14% of the bulk velocity beside a
   turning profile, and 0.6% of the peak where the start was 17 times slower than its inflow. The laws' `"mean"` is therefore more viscous than their other cases. Trials of both flows in turn would mend that.
 - The two flows send their own messages. Sharing them would save latency on a large cluster, where none of this has been timed.
 - The fringe's work is not measured, so the box's own energy residual cannot be told from it.

@@ -5,6 +5,7 @@
 #include "case/key_rows.hpp"
 #include "case/relief.hpp"
 #include "case/scales.hpp"
+#include "case/terms/forces.hpp"
 #include "case/terms/turbines.hpp"
 
 namespace millrace::inline cases {
@@ -80,6 +81,44 @@ void require_empty(const Entry& table, const Case& c) {
     }
 }
 
+// For each cell of a map's period along an axis, its share of the cells outside the span.
+std::vector<double> shares_outside(const std::optional<Span>& span, Index period, Index cells,
+                                   double length) {
+  std::vector<double> shares(period);
+  double all = 0;
+  for (Index n = 0; n < cells; ++n)
+    if (!is_near(span, (static_cast<double>(n) + 0.5) * length / static_cast<double>(cells), 0,
+                 length)) {
+      ++shares[n % period];
+      ++all;
+    }
+  for (double& share : shares) share /= std::max(all, 1.0);
+  return shares;
+}
+
+// A map may reach through the fringe, as a uniform source does. This asks whether its mean size
+// outside is under half of that over the box.
+bool lies_in_fringe(const CellMap& map, const Case& c) {
+  const Settings& own = Fringe::of(c);
+  const Box &period = map.period(), &window = map.window();
+  const auto in_x = shares_outside(own.x, period.x.size(), c.grid.nx, c.grid.lx),
+             in_z = shares_outside(own.z, period.z.size(), c.grid.nz, c.grid.lz);
+  double outside = 0;
+  for (Index j = window.y.begin; j < window.y.end; ++j)
+    for (Index k = window.z.begin; k < window.z.end; ++k)
+      for (Index i = window.x.begin; i < window.x.end; ++i)
+        outside += in_z[k] * in_x[i] * std::abs(map.at(j, k, i));
+  return 2 * outside < map.mean_size() * static_cast<double>(period.y.size());
+}
+
+void require_maps_outside(const Entry& table, const Case& c) {
+  for (const terms::MappedForce& force : terms::Forces::of(c))
+    for (const auto& [name, map] : force.maps)
+      if (name != "decay" && lies_in_fringe(map, c))
+        table.reject(fmt::format(
+            "has its fringe on most of the map {}, and would undo it; move one of them", name));
+}
+
 void complete_profile(const Entry& table, Case& c) {
   std::optional<StartKind>& profile = c.own.edit<Settings>().profile;
   if (!profile && (c.initial.is_stored() || c.initial.kind == StartKind::rest))
@@ -116,6 +155,7 @@ void check(const Section& top, Case& c) {
                       "[[statistics.averages]] keep = {}",
                       own.z ? R"(["x", "z"])" : R"(["x"] or ["x", "z"])"));
   require_empty(table, c);
+  require_maps_outside(table, c);
   if (is_ambient_given(c)) complete_profile(table, c);
 }
 

@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "base/json.hpp"
+#include "case/ambient.hpp"
 #include "case/drives.hpp"
 #include "case/scales.hpp"
 #include "case/unused_start.hpp"
@@ -104,6 +105,8 @@ void tell_of_unused(const Case& parent, const Case& child, Sentences& changes) {
     if (const auto name = stored_name_of(scalar, child, stored)) std::erase(unused, *name);
   std::ranges::move(unused_arrays(unused), std::back_inserter(changes));
   std::ranges::move(buried_flow(relief_of(parent), child), std::back_inserter(changes));
+  std::ranges::move(unmatched_precursor(flows_stepped(parent) > 1, child),
+                    std::back_inserter(changes));
 }
 
 }  // namespace

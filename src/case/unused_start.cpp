@@ -2,7 +2,9 @@
 
 #include <fmt/ranges.h>
 
-#include "case/case.hpp"
+#include "case/ambient.hpp"
+#include "case/scales.hpp"
+#include "case/terms/forces.hpp"
 
 namespace millrace::inline cases {
 
@@ -18,6 +20,20 @@ std::vector<std::string> unused_arrays(const std::vector<std::string>& names) {
 std::vector<std::string> buried_flow(const Relief& own, const Case& settings) {
   if (!relief_of(settings).exists() || relief_of(settings) == own) return {};
   return {"Any flow within the case's solid ground is stopped"};
+}
+
+std::vector<std::string> unmatched_precursor(bool is_stored, const Case& settings) {
+  if (is_stored == (flows_stepped(settings) > 1)) return {};
+  if (is_stored) return {"Its precursor is left out"};
+  std::string text = "It holds no precursor, so that starts from it too, with any wakes in it";
+  for (const ScalarSettings& scalar : settings.scalars)
+    if (is_plume(scalar, settings)) text += fmt::format(", but without its {}", scalar.name);
+  return {text};
+}
+
+bool is_plume(const ScalarSettings& scalar, const Case& settings) {
+  return terms::mapped_sources(settings, scalar).greatest > 0 && scalar.source == 0 &&
+         scalar.fluxes == decltype(scalar.fluxes){} && span_of_given_values(scalar) == 0;
 }
 
 }  // namespace millrace::inline cases

@@ -169,16 +169,13 @@ Case flow_to_disturb(const Case& settings) {
   return std::abs(stirring_speed(strongest)) > needed ? strongest : settings;
 }
 
-}  // namespace
-
 // The walls' own profile, which is straight or has their layers, and that of the flow between them.
-std::vector<InPlane> start_profile(const Case& settings) {
+std::vector<InPlane> profile_of(const Case& settings, bool developed) {
   const Grid& grid = settings.grid;
   const FlowSettings& flow = settings.flow;
   const bool laminar = settings.initial.kind == StartKind::laminar;
   std::vector<InPlane> profile(grid.ny());
   if (settings.initial.kind == StartKind::rest) return profile;
-  const bool developed = starts_with_eddies(settings) || (!laminar && starts_developed(settings));
   const bool parabolic = flow.rotation[kV] == 0 && !has_level_drag(settings);
   if (flow.viscosity > 0 && !parabolic && (laminar || (flow.geostrophic_wind && !developed)))
     return laminar_profile(settings);
@@ -207,6 +204,21 @@ std::vector<InPlane> start_profile(const Case& settings) {
     profile[j][0] += slope * (1 - std::abs(y));
   }
   return profile;
+}
+
+}  // namespace
+
+std::vector<InPlane> start_profile(const Case& settings) {
+  const bool laminar = settings.initial.kind == StartKind::laminar;
+  return profile_of(settings,
+                    starts_with_eddies(settings) || (!laminar && starts_developed(settings)));
+}
+
+// A start's parabola is not quite steady on the grid, and may be only the way to turbulence.
+std::vector<InPlane> lasting_profile(const Case& settings) {
+  if (settings.flow.viscosity == 0) return start_profile(settings);
+  if (settings.initial.kind == StartKind::laminar) return laminar_profile(settings);
+  return starts_turbulent(settings) ? profile_of(settings, true) : start_profile(settings);
 }
 
 bool starts_turbulent(const Case& settings) {

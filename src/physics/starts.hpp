@@ -13,6 +13,9 @@ std::vector<InPlane> start_profile(const Case& settings);
 template <class Real>
 void fill_disturbance(const Case& settings, const VelocityOf<Real>& velocity);
 
+// The profile that such a start tends to, for an inflow that keeps it.
+std::vector<InPlane> lasting_profile(const Case& settings);
+
 // Whether the start is, or soon turns, turbulent.
 bool starts_turbulent(const Case& settings);
 

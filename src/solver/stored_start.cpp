@@ -7,6 +7,7 @@
 #include "analysis/regrid.hpp"
 #include "base/error.hpp"
 #include "case/scales.hpp"
+#include "case/unused_start.hpp"
 #include "messages/reduction.hpp"
 #include "solver/whole_lines.hpp"
 #include "stepping/prefixed.hpp"
@@ -47,7 +48,8 @@ void give_stored(const Simulation::TakeField& take, std::string_view prefix,
   const auto has = [&](const std::string& array) {
     return std::ranges::count(start.shards.front().pieces, array, &Piece::array) > 0;
   };
-  Prefixed arrays(all, has(std::string(prefix) + "u") ? prefix : "");
+  const bool borrows = !has(std::string(prefix) + "u");
+  Prefixed arrays(all, borrows ? "" : prefix);
   const auto is_stored = [&](const std::string& array) { return has(arrays.whole_name(array)); };
   Conversion conversion = assignment.conversion.value_or(Conversion{});
   const std::vector<InPlane> means = assignment.conversion && is_stored("plane_means")
@@ -67,7 +69,13 @@ void give_stored(const Simulation::TakeField& take, std::string_view prefix,
   const auto on_this_grid = regridded(from, converted, settings);
   WholeLines lines(*on_this_grid, start, settings.grid, team);
   Perturbed velocity(lines, converted.grid(), settings);
-  take(velocity, [&](std::string_view name) { return is_stored(conversion.stored_name(name)); });
+  take(velocity, [&](std::string_view name) {
+    const auto is_its_plume = [&](const ScalarSettings& scalar) {
+      return scalar.array_name() == name && is_plume(scalar, settings);
+    };
+    return is_stored(conversion.stored_name(name)) &&
+           !(borrows && std::ranges::any_of(settings.scalars, is_its_plume));
+  });
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 #include "stepping/fringe_inflows.hpp"
 
-#include "physics/laminar_profile.hpp"
 #include "physics/scalar_starts.hpp"
 #include "physics/starts.hpp"
 
@@ -14,10 +13,7 @@ MeanInflow<Real>::MeanInflow(const Case& ambient, const Block& block)
   // Nothing writes through them.
   zeros_.fill({const_cast<Real*>(line_.data()) + kVectorValues<Real>, block.box});
   const Index ny = ambient.grid.ny();
-  // A start's parabola is not quite steady on the grid.
-  const bool is_laminar = ambient.initial.kind == StartKind::laminar && ambient.flow.viscosity > 0;
-  for (Index j = 0;
-       const auto [u, w] : is_laminar ? laminar_profile(ambient) : start_profile(ambient)) {
+  for (Index j = 0; const auto [u, w] : lasting_profile(ambient)) {
     means_[kU][j] = u - ambient.flow.frame_velocity;
     means_[kW][j++] = w;
   }

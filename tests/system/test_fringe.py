@@ -2,10 +2,12 @@
 
 import json
 
+import h5py
 import numpy as np
 import pytest
 
 from cluster import figures_in, millrace, read_rows, read_summary
+from test_means import write_map
 from test_packs import extend, results, unpack
 
 CHANNEL = {"grid": {"size": [9.0, 1.0, 2.4], "cells": [48, 20, 24], "stretch": 1.0},
@@ -55,10 +57,50 @@ def test_a_branch_on_another_grid_takes_each_flow_from_its_own(start_cluster, ca
         child = cluster.submit(case(**tables, time={"steps": 1}, resources={"layout": [1, 2]},
                                     initial={"kind": "job", "job": int(parent)}))
         cluster.wait_for(child)
-        after = read_rows(cluster.export(child, tmp_path / f"child-{number}"))[0]
+        folder = cluster.export(child, tmp_path / f"child-{number}")
+        changes = read_summary(folder)["conversion"]["changes"]
+        assert ("Its precursor is left out" in changes) == (tables is periodic)
+        after = read_rows(folder)[0]
         for name in "turbulent_energy", "inflow_turbulent_energy", "smoke_mean":
             if name in after:
                 assert float(after[name]) == pytest.approx(float(before[name]), rel=limit), name
+
+
+def source_at(folder, first):
+    source = np.zeros((20, 24, 48))
+    source[5:9, 10:14, first:first + 4] = 1
+    return [{"path": write_map(folder, source=source)}]
+
+
+def test_a_precursor_takes_no_plume_from_an_exported_field(case, tmp_path):
+    plume = {**CHANNEL, "inflow": FARM["inflow"], "forces": source_at(tmp_path, 4),
+             "scalars": [{"name": "smoke"}], "statistics": {"start_time": 0.0, "every_steps": 1}}
+    millrace("run", case(**plume, time={"steps": 10}), "--out", tmp_path / "parent")
+    start = {"kind": "file", "path": str(tmp_path / "parent/final.h5")}
+    millrace("run", case(**plume, time={"steps": 2}, initial=start), "--out", tmp_path / "child")
+    before, after = read_rows(tmp_path / "parent")[-1], read_rows(tmp_path / "child")[0]
+    assert float(after["smoke_mean"]) > float(before["smoke_mean"]) > 0
+    with h5py.File(tmp_path / "child/statistics.h5") as file:
+        assert not file["scalars/smoke/mean"][:].any()
+    (change,) = read_summary(tmp_path / "child")["conversion"]["changes"]
+    assert "holds no precursor" in change and "without its smoke" in change
+
+
+def test_a_source_that_the_fringe_would_undo_is_refused(case, tmp_path):
+    def plan(forces, status):
+        return millrace("plan", case(**FARM, forces=forces), status=status)
+
+    assert "on most of the map source" in plan(source_at(tmp_path, 38), status=2).stderr
+    plan(source_at(tmp_path, 28), status=0)
+    plan([{"path": write_map(tmp_path, source=np.ones((20, 24, 48)))}], status=0)
+
+
+def test_a_turbulent_profile_is_no_parabola_at_a_low_reynolds_number(case, tmp_path):
+    file = case(**CHANNEL, inflow={"kind": "mean", "x": [6.0, 9.0], "profile": "turbulent"},
+                time={"steps": 2}, statistics={"start_time": 0.0, "every_steps": 1})
+    millrace("run", file, "--out", tmp_path / "out")
+    dean = 0.09 * (2 * 2000)**0.88  # the parabola has 77
+    assert read_summary(tmp_path / "out")["statistics"]["re_tau"] == pytest.approx(dean, rel=0.05)
 
 
 def test_the_planes_statistics_are_the_inflows_and_averages_leave_the_fringe_out(
@@ -73,6 +115,9 @@ def test_the_planes_statistics_are_the_inflows_and_averages_leave_the_fringe_out
     ours, theirs = (read_summary(tmp_path / name)["statistics"] for name in ("farm", "empty"))
     assert ours["re_tau"] == pytest.approx(theirs["re_tau"], rel=1e-4)
     assert "it takes in the start" in ours["verdict"] and "the inflow's" in ours["verdict"]
+
+    assert read_summary(tmp_path / "farm")["scalars"]["smoke"]["wall_flux"] == [None, None]
+    assert not any("smoke" in title for title in figures_in(tmp_path / "farm/report.html"))
 
     u = farm.averages().u_mean
     assert np.array_equal(u.isnull().all(["y", "z"]), u.x > 6)
@@ -103,3 +148,21 @@ def test_plan_counts_the_precursor(case):
     for name in "memory_bytes", "disk_bytes", "seconds_per_step":
         plain, precursor, mean = (plan[name] for plan in plans)
         assert 1.8 < precursor / plain < 2.2 and 1 <= mean / plain < 1.2, name
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/a-branch-is-kicked-in-the-fringe.md")
+def test_a_branch_goes_on_as_its_parent_while_the_fringe_works_hard(case, tmp_path):
+    def u_after(name, steps, **start):
+        file = case(grid={"size": [2.0, 1.0, 1.0], "cells": [16, 12, 16], "stretch": 0.0},
+                    walls={"top": "free-slip"}, time={"steps": steps, "dt": 0.01},
+                    flow={"viscosity": 0.01, "bulk_velocity": 1.0, "rotation": [0, 0.5, 0],
+                          "frame_velocity": 0.0},
+                    inflow={"kind": "mean", "x": [1.0, 2.0], "profile": "laminar"}, **start)
+        millrace("run", file, "--out", tmp_path / name, status=None)
+        with h5py.File(tmp_path / name / "final.h5") as field:
+            return field["u"][:]
+
+    u_after("parent", 10)
+    start = {"kind": "file", "path": str(tmp_path / "parent/final.h5")}
+    assert np.abs(u_after("branch", 10, initial=start) - u_after("whole", 20)).max() < 5e-4

@@ -77,7 +77,7 @@ Regime regime_of(const Case& settings, const Convergence& span) {
 
 Statistics::Statistics(const Case& whole_case, Windows windows, ArraySource& arrays,
                        const TimeSpan& span, Spoilt spoilt)
-    : ambient_(whole_case),
+    : whole_(whole_case),
       spoilt_(spoilt),
       stored_(std::move(windows)),
       swing_(settings_),
@@ -132,7 +132,10 @@ void Statistics::give_plain_means_to_unfitted_scalars() {
 
 void Statistics::withhold_spoilt(std::span<Quantity> quantities) const {
   if (spoilt_ == Spoilt::kept) return;
-  for (Quantity& quantity : quantities) withhold(quantity, settings_, convergence_, regime_);
+  for (Quantity& quantity : quantities) {
+    withhold(quantity, settings_, convergence_, regime_);
+    withhold_stand_in(quantity, whole_);
+  }
 }
 
 // The bulk's speed comes first.

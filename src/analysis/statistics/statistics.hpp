@@ -72,7 +72,8 @@ class Statistics {
   double wall_unit(Dimension dimension, const std::vector<Quantity>& quantities,
                    double friction) const;
 
-  Ambient ambient_;
+  const Case& whole_;
+  Ambient ambient_{whole_};
   const Case& settings_ = ambient_.settings();
   Spoilt spoilt_;
   Windows stored_;

@@ -4,7 +4,9 @@
 #include <algorithm>
 #include <regex>
 
+#include "analysis/statistics/scalar_quantities.hpp"
 #include "analysis/statistics/walls.hpp"
+#include "case/ambient.hpp"
 #include "case/ground.hpp"
 
 namespace millrace::inline analysis {
@@ -24,6 +26,9 @@ constexpr const char* kBecauseOfOldDrags =
     "The walls' stresses and all that is scaled by them are withheld, since the release that began "
     "this job summed the drag that stands on a wall with other forces. A new job, which may start "
     "from this one, gives them.";
+constexpr const char* kBecauseOfEntry =
+    "It is withheld, since this scalar enters with a value of its own, and develops along the box. "
+    "A table [[statistics.averages]] that keeps x gives its statistics.";
 
 bool needs_wall_stress(const std::string& name) {
   static const std::regex kNeeds(
@@ -89,6 +94,17 @@ void withhold(Quantity& quantity, const Case& settings, const Convergence& span,
   }
   blank(quantity.errors);
   blank(quantity.errors_in_wall_units);
+}
+
+void withhold_stand_in(Quantity& quantity, const Case& whole) {
+  if (std::ranges::none_of(whole.scalars, [&](const ScalarSettings& scalar) {
+        return value_on_entry(whole, scalar) &&
+               quantity.name.find(group_of(scalar)) != std::string::npos;
+      }))
+    return;
+  quantity.why_no_values = quantity.why_no_errors = kBecauseOfEntry;
+  for (auto* numbers : {&quantity.values, &quantity.errors, &quantity.errors_in_wall_units})
+    blank(*numbers);
 }
 
 std::string remarks_on_withheld(const Case& settings, const Convergence& span) {

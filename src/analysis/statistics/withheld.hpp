@@ -22,6 +22,10 @@ std::string_view why_no_errors(const Convergence& span);
 void withhold(Quantity& quantity, const Case& settings, const Convergence& span,
               const Regime& regime);
 
+// Blanks it if it is of a scalar that enters the `whole` case with a value of its own. The ambient
+// flow has only a stand-in for that, without its walls and its source.
+void withhold_stand_in(Quantity& quantity, const Case& whole);
+
 // Sentences for the verdict, each after a space. Empty if nothing is withheld.
 std::string remarks_on_withheld(const Case& settings, const Convergence& span);
 

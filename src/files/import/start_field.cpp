@@ -220,6 +220,7 @@ StartField open_start_field(const Path& path, const Case& settings) {
     StartReport report = report_on(found.conversion, found.grid, settings);
     report.changes.insert(report.changes.begin(), found.changes.begin(), found.changes.end());
     std::ranges::move(buried_flow(found.relief, settings), std::back_inserter(report.changes));
+    std::ranges::move(unmatched_precursor(false, settings), std::back_inserter(report.changes));
     report.is_converted = report.is_converted || found.has_left_its_frame;
     return {field->grid(), field,  [field] { return field->check_values(); },
             found.scalars, report, found.arrays->heights_at_once()};

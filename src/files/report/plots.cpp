@@ -56,7 +56,8 @@ void add_history(const Case& settings, const std::vector<Row>& rows, const Json&
   const Values time = column(&Row::time);
   const Units units = units_of(settings);
   const Json time_axis = linear(fmt::format("time ({})", units.time));
-  std::vector<Json> friction{curve("Reτ", time, column(&Row::re_tau))};
+  std::vector<Json> friction{
+      curve(has_ambient(settings) ? "whole box" : "Reτ", time, column(&Row::re_tau))};
   if (!average.is_null()) friction.push_back(average);
   figures.push_back(figure("Friction Reynolds number", time_axis, linear("Reτ"), friction));
   figures.push_back(figure(counts_wave_as_turbulence(settings)
@@ -139,7 +140,8 @@ FlowFigures figures_of(const Case& settings, const StoredDataset* field,
                        const Statistics* statistics) {
   FlowFigures flow{.note = note_on(statistics, settings)};
   if (statistics != nullptr && statistics->total().samples > 0) {
-    flow.average = guide("average", {statistics->total().first_time, statistics->total().last_time},
+    flow.average = guide(has_ambient(settings) ? "the inflow's average" : "average",
+                         {statistics->total().first_time, statistics->total().last_time},
                          {statistics->re_tau(), statistics->re_tau()});
     add_profiles(*statistics, statistics->settings(), flow.others);
   }

@@ -75,7 +75,9 @@ class SurfaceFigures {
       if (statistics_.find(name) != nullptr)
         wanted = {{name.ends_with("speed") ? "Mean speed" : "Mean velocity", name}};
     for (const ScalarSettings& scalar : settings_.scalars)
-      wanted.emplace_back("Profile of " + scalar.name, group_of(scalar) + "mean");
+      if (const std::string name = group_of(scalar) + "mean";
+          statistics_.find(name)->why_no_values.empty())
+        wanted.emplace_back("Profile of " + scalar.name, name);
     std::map<std::string, std::vector<Json>> series;
     for (Index n = 0; n < shown; ++n) {
       const Index window = n * (count - 1) / (shown - 1);

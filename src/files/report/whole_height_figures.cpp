@@ -65,6 +65,7 @@ void add_whole_height_figures(const Statistics& statistics, const Case& settings
   }
   for (const ScalarSettings& scalar : settings.scalars) {
     const std::string group = group_of(scalar);
+    if (!statistics.find(group + "mean")->why_no_values.empty()) continue;
     add_plain("Profile of " + scalar.name, "mean", {{"mean", group + "mean"}});
     add_plain("Variance of " + scalar.name, "variance", {{"variance", group + "variance"}});
     add_plain("Upward flux of " + scalar.name, "flux",

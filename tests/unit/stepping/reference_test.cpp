@@ -92,7 +92,7 @@ Arrays after_reference_step_with_fringe(const Case& settings, Outcome& start, do
   ReferenceInflow inflow;
   if (is_ambient_given(settings)) {
     const reference::WholeGrid whole(ambient);
-    const std::vector<InPlane> profile = start_profile(ambient);
+    const std::vector<InPlane> profile = lasting_profile(ambient);
     for (int c = 0; c < kComponents + std::ssize(settings.scalars); ++c) {
       WholeField& field = inflow.before.emplace_back(whole.field([&](reference::Cell cell) {
         const auto [u, w] = profile[cell[kV]];
