@@ -21,7 +21,8 @@ constexpr Index kFewestCells = 8;
 constexpr Index kCellsFromGround = 2;
 
 Span read_span(const Entry& entry, double length, Index cells) {
-  const std::string example = fmt::format("[{:.4g}, {:g}]", 0.8 * length, length);
+  const double share = std::clamp((kFewestCells + 1.0) / static_cast<double>(cells), 0.2, 1.0);
+  const std::string example = fmt::format("[{:.4g}, {:g}]", (1 - share) * length, length);
   const std::string range = fmt::format("from 0 to the box's {:g}", length);
   const auto ends = entry.tuple(2, example);
   const Span span{ends[0].number({0, length, range}), ends[1].number({0, length, range})};

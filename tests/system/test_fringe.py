@@ -95,6 +95,14 @@ def test_a_source_that_the_fringe_would_undo_is_refused(case, tmp_path):
     plan([{"path": write_map(tmp_path, source=np.ones((20, 24, 48)))}], status=0)
 
 
+def test_the_example_in_the_refusal_of_a_narrow_fringe_is_wide_enough(case):
+    def plan(z, status):
+        return millrace("plan", case(**CHANNEL, inflow={**FARM["inflow"], "z": z}), status=status)
+
+    refusal = plan([0.0, 0.1], status=2).stderr
+    plan(json.loads(refusal.split(" as ")[-1].split(" does")[0]), status=0)
+
+
 def test_a_turbulent_profile_is_no_parabola_at_a_low_reynolds_number(case, tmp_path):
     file = case(**CHANNEL, inflow={"kind": "mean", "x": [6.0, 9.0], "profile": "turbulent"},
                 time={"steps": 2}, statistics={"start_time": 0.0, "every_steps": 1})
