@@ -185,6 +185,7 @@ HWY_FLATTEN void sum_seepage(const Ground& ground, Index j, const TermSheets<Rea
           const auto p = [&](int which, Shift shift) HWY_ATTR {
             return pressure_at(sheets.pressures, which, cells.row, cells.cell, shift);
           };
+          Triple<Real> square;
 #pragma GCC unroll 3
           for (int c = 0; c < kComponents; ++c) {
             const Vector<Real> rise = p(0, {}) - p(0, -along(c));
@@ -194,10 +195,10 @@ HWY_FLATTEN void sum_seepage(const Ground& ground, Index j, const TermSheets<Rea
                 multiply_add(all(kOfChange), rise - before, all(kSeepageOfPressure) * rise);
             const auto is_solid =
                 cells.mapped(ground.components[c].rates, j).lanes == all(kRateInSolid);
-            const Vector<Real> square = inside(hn::IfThenElseZero(is_solid, held * held));
-            squares.add(square);
-            fourths.add(square * square);
+            square[c] = inside(hn::IfThenElseZero(is_solid, held * held));
           }
+          squares.add(square[kU] + square[kV] + square[kW]);
+          fourths.add(square[kU] * square[kU] + square[kV] * square[kV] + square[kW] * square[kW]);
         });
     groups[group].seepage = {squares.total() / spacing.per_dy, fourths.total() / spacing.per_dy};
   }
