@@ -10,3 +10,4 @@ Release 0.5.0 kept a fifth of its rate there with a loss each minute, where one 
 3. What does a coded save cost there, and how long does it take to commit?
 4. Do cloned virtual machines count as separate machines in `protection`?
 5. With the longer step and the first changes to the sweep, where does the median machine's time go, and the slowest one's?
+6. (Added during the run.) A lone pencil takes 81 ms there, and 132 on the slowest fiftieth, but joined ones take 180 and 500. Is that because a machine that sleeps between steps loses its place on its host?
