@@ -44,5 +44,5 @@ The client's trace was too large to fetch, and I had given the machines back bef
 | The busiest fiftieth | 22 | 16 | 39 | 22 |
 
 **The slowest machines do the same work as the others, and their host takes about as much again.** So their time is twice the sum of all that runs on them, and the tunnel counts as much as the solver does: the kernel's
-share is nearly all its packets, and its own process takes 5 to 6% of the time. A quicker sweep can therefore reach only about two fifths of the slowest machine's time. Fewer bytes, in the halos and in the saves, reach about as much.
+share is mostly its packets, and its own process takes 5 to 6% of the time. A quicker sweep can therefore reach only about two fifths of the slowest machine's time. Fewer bytes, in the halos and in the saves, reach about as much.
 The rest needs a way not to wait for a machine whose host is busy. Moves do not give that: the three that were made promised 15 to 40%, and others were then as slow.
