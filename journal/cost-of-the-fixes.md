@@ -30,7 +30,7 @@ The host held the processors back most in the first run of f52d2683, and then in
 
 ec29521a and 861a5ddc then added sums to the halos and to all of a stage's planes. I had hoped that they would vanish in the scatter, as the earlier
 ones did. They do not: 7a16b197 was slower than 83ddbbc3 in every pair of every run of over two steps, by 2 to 12% without a local average.
-[The manual](../docs/performance.md#this-release-against-040) has those runs. Two steps took 1.45, 1.23 and 1.42 s, against 1.42, 1.41 and 1.48 now.
+[Another entry](earlier-figures.md#050-against-040) has those runs. Two steps took 1.45, 1.23 and 1.42 s, against 1.42, 1.41 and 1.48 now.
 The two commits were not timed apart from the others since f52d2683, so that they are the cause is a guess.
 
 A commit with several coordinators then got two more calls to etcd. a22035f7 was timed with three coordinators and 16 workers. The host was busy, and no row differs beyond the scatter.

@@ -96,3 +96,16 @@ After a loss, the steps since the last save are computed again before a new row 
 A client with one core exports [its part of a field](../docs/operations/transfers.md) from a running job at 35 to 80 MB/s. One with eight cores exported from 96 workers at
 192 MB/s, and uploaded at 375 MB/s.
 
+
+## 0.5.0 against 0.4.0
+
+These are the seconds of a whole `millrace run` on a quiet 32-core AMD EPYC.
+All but the last have 16 workers of one thread, 192 x 128 x 192 cells at `re_bulk = 2800`, and a fixed `dt`.
+
+| Run | 0.4.0 | 0.5.0 | Ratio of each pair |
+| --- | --- | --- | --- |
+| 500 steps in double | 19.3, 19.3, 19.8 | 20.7, 21.3, 21.3 | 1.07, 1.10, 1.07 |
+| 800 steps in mixed precision | 18.9, 18.2, 18.8 | 19.5, 20.2, 20.7 | 1.03, 1.11, 1.10 |
+| 200 steps, with a save every 20 | 9.9, 9.0, 9.1 | 10.1, 9.8, 10.1 | 1.02, 1.10, 1.11 |
+| 300 steps, with an average that keeps x | 12.6, 13.0, 13.2 | 16.8, 16.8, 17.1 | 1.33, 1.29, 1.29 |
+| `cases/demo.toml` to time 300, in 4,090 steps and in 4,161 | 26.3, 25.6, 26.3 | 28.4, 28.6, 28.0 | 1.08, 1.12, 1.07 |
