@@ -1,0 +1,19 @@
+# A flip in the lines that an average is shifting gets through
+
+**Found by.** A model that ran `random_flips` with an average that keeps x, which the cases in `tests/faults/flips` lack. **It is open.**
+
+**How it showed.** The case was `small.toml` with 96 x 32 x 48 cells on two ranks, in mixed precision, for ten steps. Its average kept x and
+was sampled at every third step, and one plane was aligned and recorded at every step.
+
+| | Flips | No effect | Caught | Crashed | Got through |
+| --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 379 | 298 | 73 | 1 | 7 |
+| With the cheaper shift and the split sweep | 431 | 325 | 102 | 1 | 3 |
+| After the sweep lost its strips, with `--attribute` | 263 | 203 | 57 | 0 | 3 |
+
+Of the last three, two lay in `LineShifter`'s lines, and one in a message that it was filling. The others were not attributed.
+
+**Cause.** The lines have no sum from their copying to their sending, nor from their return to their last use. A message gets its
+checksum only as it is sent. Such a flip spoils one sample of a line of the average, and never the flow.
+
+**A likely fix.** Take a `bit_sum` of each batch as it is written, and compare it after its last use. No test strikes these yet.
