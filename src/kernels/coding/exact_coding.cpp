@@ -1,5 +1,7 @@
 #include "kernels/coding/exact_coding.hpp"
 
+#include <xmmintrin.h>
+
 #include <cstring>
 #include <memory>
 #include <utility>
@@ -463,6 +465,18 @@ namespace {
 constexpr Index kMostInX = 128;
 constexpr Index kMostInZ = 160;
 
+// The predictions are part of a stored format, so no setting of the thread may change them.
+class RoundingToNearest {
+ public:
+  RoundingToNearest() { _MM_SET_ROUNDING_MODE(_MM_ROUND_NEAREST); }
+  RoundingToNearest(const RoundingToNearest&) = delete;
+  RoundingToNearest& operator=(const RoundingToNearest&) = delete;
+  ~RoundingToNearest() { _mm_setcsr(before_); }
+
+ private:
+  unsigned before_ = _mm_getcsr();
+};
+
 // The parts, of `count`, that `wanted` meets.
 Range parts_meeting(Range whole, Index count, Range wanted) {
   const auto part_with = [&](Index i) {
@@ -501,6 +515,7 @@ Index BrickCoder::most_words(const Box& brick, bool is_float) {
 }
 
 BrickCoder::Code BrickCoder::encode(const AnyConstView& array, const Box& brick) {
+  const RoundingToNearest rounding;
   return std::visit(
       [&]<class Real>(const BasicView<const Real>& cells) {
         return MILLRACE_CHOSEN(BrickKernels<Real>::encode)(scratch_, cells.sub(brick));
@@ -509,6 +524,7 @@ BrickCoder::Code BrickCoder::encode(const AnyConstView& array, const Box& brick)
 }
 
 AnyConstView BrickCoder::decode(Code code, const Box& brick, bool is_float) {
+  const RoundingToNearest rounding;
   const auto into = [&]<class Real>(std::vector<Real>& values) -> AnyConstView {
     values.resize(std::max(std::ssize(values), brick.size()));
     MILLRACE_CHOSEN(BrickKernels<Real>::decode)

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <bit>
+#include <cfenv>
 #include <cstring>
 #include <functional>
 #include <random>
@@ -119,6 +120,16 @@ TYPED_TEST(ExactCoding, AnyBitsComeBackFromTheSameCodeAtEveryWidth) {
     }
   }
   EXPECT_GT(shorter, trials / 2);
+}
+
+TYPED_TEST(ExactCoding, TheCodeDoesNotDependOnHowItsThreadRounds) {
+  const Cells<TypeParam> cells({{0, 8}, {0, 20}, {0, 40}}, smooth<TypeParam>);
+  BrickCoder coder;
+  const Words usual = cells.encode(coder);
+  std::fesetround(FE_TOWARDZERO);
+  EXPECT_TRUE(cells.encode(coder) == usual);
+  EXPECT_TRUE(cells.has_bits_of(cells.decode(coder, usual)));
+  std::fesetround(FE_TONEAREST);
 }
 
 TYPED_TEST(ExactCoding, ADamagedCodeGivesTheRightValuesOrIsFoundOut) {
