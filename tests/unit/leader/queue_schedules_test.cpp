@@ -21,8 +21,15 @@ class TurnsSchedule {
     for (Index round = 0; round < 24; ++round) {
       act();
       world_.run_for(60);
+      if (is_between_attempts()) world_.run_for(2);
       oracle_.check_turns();
     }
+  }
+  // At a planned restart, a job keeps its workers and its state for that moment.
+  bool is_between_attempts() {
+    return std::ranges::any_of(world_.leader().queue(), [](const Json& job) {
+      return job.at("state") == "running" && job.at("workers") == 0;
+    });
   }
   Index yields() const { return oracle_.yields; }
   std::string story() {
