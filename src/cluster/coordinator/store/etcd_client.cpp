@@ -169,7 +169,7 @@ std::optional<std::string> EtcdClient::swap(const std::string& key,
     const Json answer = call("kv/txn", transaction(key, expected, next, changes), patience);
     const Json& responses = answer.at("responses");
     if (!answer.value("succeeded", false)) {
-      const std::optional<std::string> held = only_value(responses.at(0).at("response_range"));
+      std::optional<std::string> held = only_value(responses.at(0).at("response_range"));
       if (held != next || !is_repeated) return held;
     } else if (reads_back(responses, changes)) {
       return next;
