@@ -18,6 +18,8 @@ One run of 14 minutes at 88163cce: 1536 x 512 x 1080 cells at Re_tau 1000, on a 
 in ten racks. Each machine was one virtual core of an AMD EPYC with AVX-512 and 1 MB of L2, which is a later one than 0.5.0's figures had. So they do not compare directly.
 A silent loss cut a machine off, and it came back 25 to 30 s later with an empty disk and another name. The gaps were uneven, from 48 to 75 s.
 
+That build fitted its saves to the last gap between failures. [The rule has since gone](save-interval.md), as it gained nothing at random gaps, so these shares may be a little high.
+
 The client's trace was too large to fetch, and I had given the machines back before I saw that. So the figures are from the job's `logs`, to the second.
 
 | | Steps saved | Seconds | Share of the calm rate |

@@ -162,3 +162,8 @@ At 20 s only every other attempt saves. On 192 separate machines, with the fit a
 The leader counts each second of a job that has workers or has lost them. From the last new row before a failure to the first after it is a *loss*, which thus
 includes the steps done again and any saves among them. *Saves* are rank 0's timings. *Computing* is the new steps times the median machine's busy time, and
 *waiting* is the rest. The count is stored with each save, so a new leader lacks the minutes since the last.
+
+## The first save after a failure
+
+It used to come after 10 s, whatever it cost. That rule went, with its test. The first failure now makes the job expect another within 40 s, so the first save follows from its cost like any other.
+By the formula that is about 32 s for an untimed job with pencils of 25 million points, and less once a save has been timed. Each further failure without a save halves the expected gap. No job with such pencils has been run under losses.
