@@ -65,6 +65,8 @@ The model assumes that a log's last change is read exactly, that a learner gets 
   and once it had joined their epoch that counted against them. It now forgets those.
 - With one damaged disk and one lost, no command was named, since two seemed sound. And of three copies, a damaged one could be named, and then began an epoch that
   never ran. A disk whose log cannot be read, or whose etcd keeps stopping, now counts towards no majority and loses a tie. A garbled size in the log had passed for a torn end.
+- A founder whose etcd kept stopping slept through the half second in which a later order was to be seen, and then went on founding for ever beside a working quorum.
+  One run of a system test showed it. A founder now gives way to the quorum of a later epoch, as well as to its order.
 - With real processes, three and five coordinators were killed, frozen and cut off in the middle of 41 recoveries, while a client had 795 changes confirmed and read
   them back from each. None was missing.
 

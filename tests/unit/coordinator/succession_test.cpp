@@ -30,6 +30,19 @@ ModelledCoordinators stopped_with(int code) {
   return all;
 }
 
+// It was waiting to start its etcd again for as long as the later order was to be seen.
+TEST(Succession, AFounderThatHasMissedALaterRestoreJoinsIt) {
+  const auto in_epoch = [](Index epoch) {
+    Contender each{.progress = LastChange{}, .has_witnesses = true};
+    each.disk.epoch = each.disk.pledge = each.disk.age = epoch;
+    return each;
+  };
+  Contender founder = in_epoch(1), later = in_epoch(2);
+  founder.disk.founding = founder.is_broken = true;
+  later.is_running = later.in_quorum = later.is_vouched_for = true;
+  EXPECT_EQ(decide({"a", {{"a", founder}, {"b", later}, {"c", later}}, 3}).action, Action::join);
+}
+
 TEST(Succession, ThreeRecoverFromEveryFateOfTheirDisksInEveryOrderOfStarts) {
   for (int code = 0; code < 1000; ++code) {
     const ModelledCoordinators stopped = stopped_with(code);

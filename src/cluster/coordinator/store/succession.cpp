@@ -51,10 +51,12 @@ class Succession {
   }
 
   Decision decide() const {
-    if (own_.disk.founding && own_.is_sound() && !own_.order && !rival())
+    const Judged* const helper = best_helper();
+    const bool is_overtaken = helper != nullptr && helper->disk.epoch > own_.disk.epoch;
+    if (own_.disk.founding && own_.is_sound() && !own_.order && !rival() && !is_overtaken)
       return {Action::run, Wait::new_epoch, own_.name};
     if (const auto decision = obey()) return *decision;
-    if (const Judged* const helper = best_helper(); helper != nullptr && needs_help(*helper)) {
+    if (helper != nullptr && needs_help(*helper)) {
       if (may_set_aside_for(*helper)) return {Action::join, Wait::catching_up, helper->name};
       return {Action::rest, Wait::other_history, helper->name};
     }
