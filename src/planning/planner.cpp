@@ -65,7 +65,8 @@ Index stepping_workers(const Case& settings, Index wanted, const MachineFigures&
   constexpr Index kLeastPointsEach = 500'000;
   constexpr Index kMostLeftOver = 15;
   // So a step on 13 workers or more costs at most a tenth more worker time than on one fewer.
-  constexpr double kClearlyFaster = 0.985;
+  const auto all = static_cast<double>(std::max<Index>(wanted, 2));
+  const double clearly_faster = std::clamp(all / (all - 1) / 1.1, 0.97, 0.985);
   if (settings.resources.layout) return wanted;
   const Index fewest = fewest_workers(settings, wanted);
   if (settings.grid.points() < kLeastPointsEach * wanted) {
@@ -75,7 +76,7 @@ Index stepping_workers(const Case& settings, Index wanted, const MachineFigures&
   }
   const Index lowest = std::max(wanted - std::min(ceil_div(wanted, 10), kMostLeftOver), fewest);
   Index best = wanted;
-  double bar = kClearlyFaster * step_seconds(settings, wanted, machine).value_or(INFINITY);
+  double bar = clearly_faster * step_seconds(settings, wanted, machine).value_or(INFINITY);
   for (Index count = wanted - 1; count >= lowest; --count) {
     const std::optional<double> seconds = step_seconds(settings, count, machine);
     if (!seconds || *seconds >= bar) continue;
