@@ -187,8 +187,10 @@ class BrickKernels {
       }
     }
     size = std::max<Word>(size, hn::GetLane(hn::MaxOfLanes(kSigned, largest)));
-    return {sum + hn::GetLane(hn::SumOfLanes(kTag, sums)),
-            std::max<Word>(size >> kFraction, kFraction)};
+    std::array<Word, kLanes> parts;  // SumOfLanes adds them as signed, which may overflow
+    hn::StoreU(sums, kTag, parts.data());
+    for (const Word part : parts) sum += part;
+    return {sum, std::max<Word>(size >> kFraction, kFraction)};
   }
 
   static Word checksum(const Cells& cells) { return survey(cells).checksum; }
