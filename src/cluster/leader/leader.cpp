@@ -76,8 +76,7 @@ void take_report(Cluster& cluster, const Worker& worker, const AttemptReport& re
 }
 
 void note_use(Cluster& cluster, Worker& worker) {
-  const bool idle =
-      !worker.claim && !worker.running && !worker.is_outdated() && !is_in_takeover(cluster, worker);
+  const bool idle = !worker.claim && !worker.running && !is_in_takeover(cluster, worker);
   if (idle && !worker.idle) note_idle(cluster, worker);
   worker.idle = idle;
   if (worker.claim || is_in_takeover(cluster, worker)) worker.in_use_at = cluster.now;

@@ -17,11 +17,8 @@ namespace millrace::inline protocol {
 // Between a worker's heartbeats, unless the leader asks for longer.
 inline constexpr double kHeartbeatSeconds = 1;
 
-// Rises with each release whose workers write what an earlier one, or its leader, would misread. A
-// leader gives no new attempt to a worker beyond its own version, or before the oldest. Such a
-// worker may finish its attempt, and keeps its saves.
+// Noted in the records of workers and datasets, so that a later release knows what wrote them.
 inline constexpr Index kAssignmentVersion = 4;
-inline constexpr Index kOldestAssignmentVersion = 2;
 
 struct WorkerInfo {
   NodeName name;

@@ -18,10 +18,7 @@ std::string mismatch(Index workers, Index coordinators) {
 
 }  // namespace
 
-// A leader of protocol 1 takes it for a heartbeat, and answers a stranger only if its mark is old.
-Bytes workers_hello() {
-  return encode(Json{{"protocol", kProtocolVersion}, {"testimony", {{"mark", {{"era", -1}}}}}});
-}
+Bytes workers_hello() { return encode(Json{{"protocol", kProtocolVersion}}); }
 
 HelloAnswer answer_hello(ByteView hello) {
   const Index workers = protocol_in(hello);

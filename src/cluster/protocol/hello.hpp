@@ -10,7 +10,8 @@
 
 namespace millrace::inline protocol {
 
-// Nodes talk only if theirs are equal. Releases up to 0.3.0 name none, and count as 1.
+// Nodes talk only if theirs are equal. Releases up to 0.3.0 name none, and count as 1. It rises
+// with each release whose messages, cases or datasets the one before would misread.
 inline constexpr Index kProtocolVersion = 4;
 
 Bytes workers_hello();

@@ -34,11 +34,6 @@ LeaderLine::LeaderLine(const WorkerInfo& info, const ClusterSettings& cluster, c
   for (const auto& coordinator : cluster.coordinators) coordinators_.push_back({coordinator.nodes});
 }
 
-// A coordinator of 0.4.0 drops its refusal if another frame follows the hello.
-void LeaderLine::Coordinator::send(Bytes frame) {
-  has_said_hello ? link->send(std::move(frame)) : held_back.push_back(std::move(frame));
-}
-
 double LeaderLine::seconds_without_quorum() const {
   std::vector<double> answers;
   for (const Coordinator& coordinator : coordinators_) answers.push_back(coordinator.answered_at);
@@ -129,11 +124,11 @@ void LeaderLine::send_directly(double now, Heartbeat heartbeat) {
     if (!coordinator.unanswered_since) coordinator.unanswered_since = now;
     if (has_inventory(coordinator, heartbeat)) {
       auto inventory = std::exchange(heartbeat.inventory, std::nullopt);
-      coordinator.send(flatten(node_.beat(now, heartbeat, true)));
+      coordinator.link->send(flatten(node_.beat(now, heartbeat, true)));
       heartbeat.inventory = std::move(inventory);
       continue;
     }
-    coordinator.send(flatten(node_.beat(now, heartbeat, true)));
+    coordinator.link->send(flatten(node_.beat(now, heartbeat, true)));
     coordinator.inventory = heartbeat.inventory;
     coordinator.inventory_at = now;
   }
@@ -153,7 +148,6 @@ bool LeaderLine::has_inventory(const Coordinator& coordinator, const Heartbeat& 
 void LeaderLine::connect(Coordinator& coordinator) {
   coordinator.link = network_.connect(coordinator.address, kConnectTimeout, Seconds(kQueueSeconds));
   coordinator.has_said_hello = false;
-  coordinator.held_back.clear();
   const auto if_current = [&inbox = inbox_, &coordinator,
                            link = std::weak_ptr(coordinator.link)](std::function<void()> work) {
     inbox.post([&coordinator, link, work = std::move(work)] {
@@ -202,7 +196,6 @@ void LeaderLine::on_hello(Coordinator& coordinator, const std::optional<std::str
     return disconnect(coordinator);
   }
   coordinator.has_said_hello = true;
-  for (Bytes& frame : std::exchange(coordinator.held_back, {})) coordinator.send(std::move(frame));
   if (coordinator.unanswered_since) coordinator.unanswered_since = monotonic_seconds();
 }
 

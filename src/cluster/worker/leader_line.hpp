@@ -58,8 +58,7 @@ class LeaderLine {
   struct Coordinator {
     Address address;
     std::shared_ptr<Link> link;
-    bool has_said_hello = false;   // on that link
-    std::vector<Bytes> held_back;  // until then
+    bool has_said_hello = false;  // on that link
     std::optional<double> unanswered_since;
     double repeat_at = 0;  // while it has not answered
     double answered_at = 0;
@@ -72,7 +71,6 @@ class LeaderLine {
     double shunned_until = 0;             // for that reason
 
     double silence(double now) const { return now - unanswered_since.value_or(now); }
-    void send(Bytes frame);
   };
 
   bool has_inventory(const Coordinator& coordinator, const Heartbeat& heartbeat) const;

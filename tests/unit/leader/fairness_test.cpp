@@ -150,23 +150,5 @@ TEST(Builds, AJobThatWaitsForWorkersOfOneBuildSaysSo) {
       testing::HasSubstr("3 free workers of one build and arithmetic, and has 2 of build a"));
 }
 
-TEST(Builds, AWorkerThatWouldMisreadAnAssignmentIsGivenNone) {
-  World world(2, 1);
-  const JobId job = world.submit(small_case(2, 100));
-  world.run_until([&] { return world.seen[job].saved_step > 0; }, 30);
-  const auto restart_with = [&](Index version) {
-    for (auto& [name, machine] : world.machines.all) {
-      machine.info.assignment_version = version;
-      world.machines.start(machine);
-    }
-  };
-  restart_with(kOldestAssignmentVersion - 1);
-  world.run_for(30);
-  EXPECT_EQ(world.status(job)["attempt"], 1);
-  EXPECT_THAT(world.status(job)["reason"].get<std::string>(), testing::HasSubstr("build"));
-  restart_with(kAssignmentVersion);
-  world.run_until(job, "finished", 120);
-}
-
 }  // namespace
 }  // namespace millrace::model

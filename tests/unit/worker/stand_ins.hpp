@@ -38,8 +38,7 @@ class StandInCoordinator {
                          if (std::exchange(is_first, false))
                            return link->send(is_outdated ? encode(Json{{"protocol", 1}})
                                                          : answer_hello(frame).frame);
-                         // As in 0.4.0, which then drops the refusal that it has yet to send.
-                         if (is_outdated) throw std::runtime_error("this is no hello");
+                         if (is_outdated) return;
                          hear(*link, feed, unflatten<Summary>(frame));
                        },
                    .on_close = [this](const std::string& /*why*/) { ++closed_links; }});

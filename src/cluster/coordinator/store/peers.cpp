@@ -11,6 +11,7 @@
 #include "cluster/coordinator/store/etcd_process.hpp"
 #include "cluster/coordinator/store/head.hpp"
 #include "cluster/leader/leader.hpp"
+#include "cluster/protocol/hello.hpp"
 
 namespace millrace::coordinator {
 namespace {
@@ -28,11 +29,11 @@ Index random_name() { return static_cast<Index>(checksum(random_bytes(8)) >> 12)
 MILLRACE_JSON(EpochOrder, origin, is_stored, gives_up, epoch)
 MILLRACE_JSON(Greeting, disk, has_records, progress, is_copy, has_moved, is_broken, has_witnesses,
               age_seen_by_workers, is_running, in_quorum, is_vouched_for, order, pid, data_dir,
-              ready, leading, workers, write_seconds, build, store_format, unvouched, loading,
-              refuted, sequence, has_damaged_head, has_sound_entries, lack_of_room, backlog,
-              listening, process, reached, plea, free_disk_bytes, descriptor_limit, key_stage,
-              key_cluster, key_leaves_out, has_wrong_key, write_failure, linked_workers, key_name,
-              dropped_keys, name, sees_key_in_use, announcing, announced, workers_up)
+              ready, leading, workers, write_seconds, build, protocol, unvouched, loading, refuted,
+              sequence, has_damaged_head, has_sound_entries, lack_of_room, backlog, listening,
+              process, reached, plea, free_disk_bytes, descriptor_limit, key_stage, key_cluster,
+              key_leaves_out, has_wrong_key, write_failure, linked_workers, key_name, dropped_keys,
+              name, sees_key_in_use, announcing, announced, workers_up)
 
 bool Greeting::is_much_faster_than(const Greeting& other) const {
   return ready && trouble().empty() && other.has_slow_disk() && write_seconds > 0 &&
@@ -79,7 +80,7 @@ Peers::Peers(const Site& site)
            .process = random_name(),
            .data_dir = std::filesystem::absolute(site.data_folder),
            .build = build_id(),
-           .store_format = kStoreFormat,
+           .protocol = kProtocolVersion,
            .unvouched = true,
            .plea = random_name()} {
   const std::string owner =
@@ -117,8 +118,8 @@ Seconds Peers::greet(const std::string& name, HttpsClient& client) {
     const auto response = client.post(fmt::format("{}hello", kPeerPrefix), "", kGreetingPatience);
     if (response.status != 200) fail<Unavailable>("it answered {}", response.body);
     const Json greeting = Json::parse(response.body);
-    if (greeting.value("store_format", 0) < kFirstFormatWithChanges)
-      fail<Unavailable>("it runs an earlier release of millrace");
+    if (greeting.value("protocol", Index{0}) != kProtocolVersion)
+      fail<Unavailable>("it runs another release of millrace");
     note({.greeting = greeting.get<Greeting>()});
   } catch (const std::exception& error) {
     note({.failure = error.what()});

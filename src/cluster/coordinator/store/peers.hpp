@@ -28,7 +28,7 @@ struct Greeting : Contender {
   std::optional<Index> linked_workers;  // that have a link to it, if only to stand by
   double write_seconds = 0;             // the least that its last few durable writes took
   std::string build;
-  Index store_format = 1;  // the newest that it reads
+  Index protocol = 0;
   // Since it started, nobody has shown that the cluster's records are not a backup.
   bool unvouched = false;
   // At random, and anew whenever it becomes unvouched. So a head that has this was written since.

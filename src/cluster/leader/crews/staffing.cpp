@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "cluster/leader/crews/releases.hpp"
 #include "cluster/leader/crews/suspects.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -26,8 +25,7 @@ constexpr Index kLeastPointsEach = 500'000;  // with fewer, the count is meant a
 // shown need the build that made them; at a save, it need not shrink to keep that.
 Arithmetic chosen_arithmetic(const Cluster& cluster, const Job& job) {
   if (const Author* const fixed = job.fixed_author()) return fixed->arithmetic;
-  std::vector<std::pair<Arithmetic, Index>> kinds = count_arithmetics(cluster);
-  std::erase_if(kinds, [&](const auto& kind) { return is_too_old(cluster, kind.first, job); });
+  const std::vector<std::pair<Arithmetic, Index>> kinds = count_arithmetics(cluster);
   const bool is_saved = job.log.end() == job.progress().saved();
   for (const auto& [kind, count] : kinds)
     if (job.next.attempt && kind == job.next.attempt->arithmetic &&
@@ -317,7 +315,6 @@ std::string shortfall(Cluster& cluster, Job& job) {
   const JobSpec& spec = job.spec();
   std::vector<Worker*> workers = healthy_workers(cluster);
   const Index healthy = std::ssize(workers);
-  if (auto reason = wait_for_upgrade(cluster, job, spec.fewest)) return std::move(*reason);
   if (healthy < spec.fewest)
     return fmt::format("it needs at least {} worker{}, and {} {} healthy{}", spec.fewest,
                        spec.fewest == 1 ? "" : "s", healthy, healthy == 1 ? "is" : "are",

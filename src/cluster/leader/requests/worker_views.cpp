@@ -30,7 +30,6 @@ std::string standing_note(const Cluster& cluster, const Worker& worker) {
   if (has_only_its_floor(worker))
     return "its disk is full, but for the room that is held for saves";
   if (worker.unfit_until > cluster.now) return worker.note;
-  if (worker.is_outdated()) return "it takes no new job until it has the coordinators' build";
   if (is_repeat_offender(cluster, worker)) return "it keeps failing; last, " + worker.note;
   return "";
 }
@@ -49,7 +48,7 @@ std::string note_on(const Cluster& cluster, const Worker& worker, const Arithmet
     note.append(note.empty() || more.empty() ? "" : "; ").append(more);
   };
   add(standing_note(cluster, worker));
-  if (usual != nullptr && !worker.record.down && !worker.is_outdated() && !worker.has(*usual))
+  if (usual != nullptr && !worker.record.down && !worker.has(*usual))
     add("its build or arithmetic differs from most, so it cannot share their jobs");
   return note;
 }

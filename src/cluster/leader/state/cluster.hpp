@@ -97,12 +97,8 @@ struct Worker {
     const std::string& host = record.info.storage.host;
     return host.starts_with("127.") ? "localhost" : std::string_view(host);
   }
-  bool is_outdated() const {
-    return record.info.assignment_version < kOldestAssignmentVersion ||
-           record.info.assignment_version > kAssignmentVersion;
-  }
   // It could be given an attempt, once it is free.
-  bool is_healthy() const { return !record.down && !record.drained && !is_outdated(); }
+  bool is_healthy() const { return !record.down && !record.drained; }
   // For its processor or its link.
   bool is_named() const { return !record.slow.empty() && record.slow != "disk"; }
   // Its disk is about to go, so its copies can be read but give no protection.
