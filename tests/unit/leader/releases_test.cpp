@@ -1,12 +1,10 @@
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
 
 #include "cluster/leader/state/records.hpp"
 #include "leader/world.hpp"
 
 namespace millrace::model {
 namespace {
-
-using testing::HasSubstr;
 
 // Two workers of one build, and three of an earlier one.
 struct Releases : testing::Test {
