@@ -16,23 +16,25 @@ BitSum<std::remove_const_t<T>> bit_sum(const BasicView<T>& view, Range y) {
   return sum;
 }
 
-// Of the ghost cells just past the view's end in x, and of those in z, at the heights `y`.
+// Of the ghost cells just before the view in z, and just past it, at the heights `y`.
 template <class T>
-BitSum<std::remove_const_t<T>> sum_past_x(const BasicView<T>& view, Range y) {
+BitSum<std::remove_const_t<T>> sum_before_z(const BasicView<T>& view, Range y) {
   const Box& box = view.box;
-  BitSum<std::remove_const_t<T>> sum = 0;
-  for (Index j = y.begin; j < y.end; ++j)
-    for (Index k = box.z.begin; k < box.z.end; ++k) sum += bits_of(view(j, k, box.x.end));
-  return sum;
+  return bit_sum(view.sub({y, {box.z.begin - 1, box.z.begin}, box.x}), y);
 }
 template <class T>
 BitSum<std::remove_const_t<T>> sum_past_z(const BasicView<T>& view, Range y) {
   const Box& box = view.box;
   return bit_sum(view.sub({y, {box.z.end, box.z.end + 1}, box.x}), y);
 }
+// Of one layer of ghosts on all four sides, without the corners.
 template <class T>
-BitSum<std::remove_const_t<T>> sum_of_ghosts_ahead(const BasicView<T>& view, Range y) {
-  return sum_past_x(view, y) + sum_past_z(view, y);
+BitSum<std::remove_const_t<T>> sum_of_ghosts(const BasicView<T>& view, Range y) {
+  BitSum<std::remove_const_t<T>> sum = sum_before_z(view, y) + sum_past_z(view, y);
+  for (Index j = y.begin; j < y.end; ++j)
+    for (Index k = view.box.z.begin; k < view.box.z.end; ++k)
+      sum += bits_of(view.line(j, k)[-1]) + bits_of(view(j, k, view.box.x.end));
+  return sum;
 }
 
 // Of all their cells and profiles. Arrays with the same bits have the same sum, wherever they lie.

@@ -30,7 +30,7 @@ class PressureSolver {
   // neighbour's value to round-off, though not always its bits. Every rank calls it.
   //
   // It takes the sum of the block's own cells as they were written, if that is known. It returns
-  // theirs as it leaves them, plus sum_of_ghosts_ahead. Throws WrongBits.
+  // theirs as it leaves them, plus sum_of_ghosts. Throws WrongBits.
   virtual BitSum<Real> solve(std::optional<BitSum<Real>> of_source) = 0;
   void solve() { solve(std::nullopt); }
 };

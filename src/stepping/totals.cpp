@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/checksum_of.hpp"
 #include "case/scales.hpp"
 #include "stepping/profile_rates.hpp"
 
@@ -96,11 +97,17 @@ Totals::Totals(const Block& block, const Case& settings)
   totals_.gathered.resize(block.grid.ny());
   totals_.drift.resize(block.grid.ny());
   totals_.scalars.assign(settings.scalars.size(), std::vector<ScalarPlane>(block.grid.ny()));
+  finished_ = digest();
+}
+
+std::uint64_t Totals::digest() const {
+  return checksum_of(totals_.gathered, totals_.drift, totals_.scalars);
 }
 
 void Totals::start(const SweepTables& tables, int signal, double corner_pressure) {
   const SweepPlan& sweep = tables.plan;
   const Profile::Phase phase(block_.team.profile, "totals");
+  require_same_sum(digest(), finished_, "the totals of a step");
   const Index ny = block_.grid.ny();
   const bool drifts = !sweep.stages.empty() && sweep.stages.back().drifts();
   block_.team.threads.for_each(ny, [&](Index j, int) {
@@ -184,6 +191,7 @@ const SweepTotals& Totals::finish(const SweepTables& tables) {
         std::max(kLossOfBend * job[kBendOfVelocity], kGainOfPressure * job[kBendOfPressure]));
     totals_.peaks.sheared_false_energy = mean_of(kGainOfPressure * job[kShearedBendOfPressure]);
   }
+  finished_ = digest();
   return totals_;
 }
 

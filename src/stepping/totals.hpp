@@ -62,7 +62,8 @@ class Totals {
  public:
   Totals(const Block& block, const Case& settings);
 
-  // Returns at once. Only rank 0's signal and pressure count.
+  // Returns at once. Only rank 0's signal and pressure count. Throws WrongBits if the last totals
+  // have changed, which may have waited for the whole sweep of another flow.
   void start(const SweepTables& tables, int signal, double corner_pressure);
   // Valid until the next call.
   const SweepTotals& finish(const SweepTables& tables);
@@ -72,6 +73,7 @@ class Totals {
   void measure_walls(const SweepTables& tables, Measures& measures);
   void finish_planes(const SweepTables& tables);
   double worst_scalar_error(double time, double dt) const;
+  std::uint64_t digest() const;
   double* job() { return &values_[plane_sums_ * block_.grid.ny()]; }
 
   const Block& block_;
@@ -84,8 +86,9 @@ class Totals {
   std::vector<double> plane_values_;  // of this block, which threads fill
   Reduction reduction_;
   SweepTotals totals_;
-  double own_divergence_ = 0;  // the largest in this block, of the sweep's first velocity
-  double stirring_ = 0;        // the most that fluctuations add to a plane's broad speed
+  std::uint64_t finished_ = 0;  // their digest
+  double own_divergence_ = 0;   // the largest in this block, of the sweep's first velocity
+  double stirring_ = 0;         // the most that fluctuations add to a plane's broad speed
 };
 
 // The doubles in each message.

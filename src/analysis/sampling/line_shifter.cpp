@@ -1,9 +1,11 @@
 // A message has its batches one after another, each as a bundle for each cell.
 #include "analysis/sampling/line_shifter.hpp"
 
+#include <atomic>
 #include <cstring>
 #include <numbers>
 
+#include "base/checksum_of.hpp"
 #include "base/portable_math.hpp"
 #include "case/terms/term.hpp"
 
@@ -84,23 +86,34 @@ void LineShifter::set_time(double time) {
     turns_[fft.place(wrap(-mode, size))] = {cosine, -sine};
     turns_[fft.place(mode)] = {cosine, sine};
   });
+  of_turns_ = checksum_of(turns_);
+}
+
+template <class Real>
+BasicView<Real> LineShifter::view_of(Index lines) const {
+  const Range x = team_.layout.x_range(team_.x_place());
+  const Index stride = round_up(x.size() + 1, kVectorValues<Real>) | kVectorValues<Real>;
+  return {reinterpret_cast<Real*>(const_cast<double*>(lines_.data())),
+          {{0, 1}, {0, lines}, x},
+          0,
+          stride};
 }
 
 template <class Real>
 BasicView<Real> LineShifter::room_for(Index lines) {
-  const Range x = team_.layout.x_range(team_.x_place());
-  const Index stride = round_up(x.size() + 1, kVectorValues<Real>) | kVectorValues<Real>;
-  const Index values = lines * stride + kVectorValues<Real>;
+  const Index values = lines * view_of<Real>(lines).stride_z + kVectorValues<Real>;
   if (const Index size = values * sizeof(Real) / sizeof(double); lines_.size() < size)
     lines_ = Buffer(size);
-  return {reinterpret_cast<Real*>(lines_.data()), {{0, 1}, {0, lines}, x}, 0, stride};
+  return view_of<Real>(lines);
 }
 
+// Moving values keeps their sum. So each message is compared, as it leaves, with their source.
 template <class Real>
-void LineShifter::shift(const BasicView<Real>& lines) {
+void LineShifter::shift(const BasicView<Real>& lines, BitSum<Real> written) {
   const Index count = lines.box.z.size() / kBundleOf<Real>, width = lines.box.x.size();
   const Index own = batches_of(exchange_.place(), count).size();
   const auto work_of = [&](int thread) { return reinterpret_cast<Real*>(work_[thread].data()); };
+  std::atomic<BitSum<Real>> made = written;  // and not yet sent
   const auto move_batches = [&](const auto& messages, bool to_lines) {
     const Index cells = width + (to_lines ? 1 : 0), bytes = cells * kBundleBytes;
     team_.threads.for_each(count, [&](Index batch, int thread) {
@@ -108,7 +121,10 @@ void LineShifter::shift(const BasicView<Real>& lines) {
       while (!batches_of(member, count).contains(batch)) ++member;
       void* const sent =
           &messages[member].bytes()[(batch - batches_of(member, count).begin) * bytes];
-      if (to_lines) std::memcpy(work_of(thread), sent, bytes);
+      if (to_lines) {
+        std::memcpy(work_of(thread), sent, bytes);
+        made += bit_sum(work_of(thread), cells * kBundleOf<Real>);
+      }
       MILLRACE_CHOSEN(transpose_batch<Real>)
       (lines.line(0, batch * kBundleOf<Real>), lines.stride_z, work_of(thread), cells, to_lines);
       if (!to_lines) std::memcpy(sent, work_of(thread), bytes);
@@ -119,7 +135,12 @@ void LineShifter::shift(const BasicView<Real>& lines) {
       messages_[member] = team_.mesh.allocate(bundles_for(member) * kBundleBytes);
   };
   const auto send = [&] {
-    send_to_each(exchange_, [&](Index member) { return std::move(messages_[member]); });
+    send_to_each(exchange_, [&](Index member) {
+      const std::span<const std::uint8_t> bytes = messages_[member].bytes();
+      made -= bit_sum(reinterpret_cast<const Real*>(bytes.data()), bytes.size() / sizeof(Real));
+      return std::move(messages_[member]);
+    });
+    require_same_sum(made, 0, kWaitingSample);
   };
 
   allocate([&](Index member) { return batches_of(member, count).size() * width; });
@@ -127,18 +148,28 @@ void LineShifter::shift(const BasicView<Real>& lines) {
   send();
   allocate([&](Index member) { return own * (width_of(member) + 1); });
   received_.receive(exchange_);
-  team_.threads.for_each(own,
-                         [&](Index batch, int thread) { shift_batch(batch, work_of(thread)); });
+  team_.threads.for_each(
+      own, [&](Index batch, int thread) { made += shift_batch(batch, work_of(thread)); });
   received_.release();
   send();
   received_.receive(exchange_);
   move_batches(received_, true);
   received_.release();
+  shifted_ = lines.box.z.size();
+  of_shifted_ = made;
+}
+
+template <class Real>
+void LineShifter::verify() const {
+  const BasicView<Real> lines = view_of<Real>(shifted_);
+  require_same_sum(bit_sum(lines.first, lines.box.x.size() + 1, shifted_, lines.stride_z),
+                   of_shifted_, kWaitingSample);
+  require_same_sum(checksum_of(turns_), of_turns_, kWaitingSample);
 }
 
 // A shift keeps a real line real, so a bundle's real and imaginary parts can hold different lines.
 template <class Real>
-void LineShifter::shift_batch(Index batch, Real* work) {
+BitSum<Real> LineShifter::shift_batch(Index batch, Real* work) {
   const FftOf<Real>& fft = std::get<FftOf<Real>>(ffts_);
   const BundlesOf<Real> cells{work};
   Real* const scratch = cells[room_for_line(settings_.grid)];
@@ -151,16 +182,21 @@ void LineShifter::shift_batch(Index batch, Real* work) {
   MILLRACE_CHOSEN(turn_bundles<Real>)(turns_, work);
   fft.inverse(cells, cells, scratch);
   std::copy_n(cells[0], kBundleOf<Real>, cells[fft.size()]);
+  BitSum<Real> sum = 0;
   for (Index member = 0; member < exchange_.size(); ++member) {
     const Index bytes = (width_of(member) + 1) * kBundleBytes;
     std::memcpy(&messages_[member].bytes()[batch * bytes], first_of(member), bytes);
+    sum += bit_sum(first_of(member), (width_of(member) + 1) * kBundleOf<Real>);
   }
+  return sum;
 }
 
 template BasicView<double> LineShifter::room_for(Index);
 template BasicView<float> LineShifter::room_for(Index);
-template void LineShifter::shift(const BasicView<double>&);
-template void LineShifter::shift(const BasicView<float>&);
+template void LineShifter::shift(const BasicView<double>&, BitSum<double>);
+template void LineShifter::shift(const BasicView<float>&, BitSum<float>);
+template void LineShifter::verify<double>() const;
+template void LineShifter::verify<float>() const;
 
 }  // namespace millrace::inline analysis
 #endif

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "analysis/sampling/whole_round.hpp"
+#include "base/bit_sum.hpp"
 #include "case/case.hpp"
 #include "grid/view.hpp"
 #include "kernels/fft/fft.hpp"
@@ -23,15 +24,22 @@ class LineShifter {
   // past the end of each may be read. The lines of a batch share their round-off.
   template <class Real>
   BasicView<Real> room_for(Index lines);
-  // Those of the last room. Each also gets the cell after its end.
+  // Those of the last room, whose cells had the sum `written`. Each also gets the cell after its
+  // end. Throws WrongBits.
   template <class Real>
-  void shift(const BasicView<Real>& lines);
+  void shift(const BasicView<Real>& lines, BitSum<Real> written);
+  // After the last use of the shifted lines. Throws WrongBits if they have changed.
+  template <class Real>
+  void verify() const;
 
  private:
   Range batches_of(Index member, Index count) const;
   Index width_of(Index member) const { return team_.layout.x_range(member).size(); }
   template <class Real>
-  void shift_batch(Index batch, Real* work);
+  BasicView<Real> view_of(Index lines) const;
+  // Returns the sum of what it has put in the messages.
+  template <class Real>
+  BitSum<Real> shift_batch(Index batch, Real* work);
 
   const Case& settings_;
   Team& team_;
@@ -42,7 +50,10 @@ class LineShifter {
   WholeRound received_;
   std::vector<Message> messages_;  // for each member
   std::vector<InPlane> turns_;     // the complex factor of each mode, by its place
+  std::uint64_t of_turns_ = 0;     // their checksum
   Buffer lines_;
+  Index shifted_ = 0;  // the count of those lines
+  std::uint64_t of_shifted_ = 0;
   std::vector<Buffer> work_;  // for each thread
 };
 

@@ -1,5 +1,6 @@
 #include "analysis/sampling/local_sampler.hpp"
 
+#include <atomic>
 #include <numbers>
 #include <numeric>
 
@@ -96,12 +97,6 @@ Box LocalSampler::lines_of(Rank rank) const {
   return lines;
 }
 
-View LocalSampler::view_of(std::vector<double>& values, const Box& places, Index each) {
-  values.assign(places.size() * each, 0);
-  return View::packed(values.data(),
-                      {places.y, places.z, {places.x.begin * each, places.x.end * each}});
-}
-
 void LocalSampler::add(const Flow& flow, double mean_pressure, const ScalarLevels& levels,
                        const Windows& windows, double weight) {
   const Index slot = (windows.count() - 1) / shape_.windows_in_slot;
@@ -109,35 +104,37 @@ void LocalSampler::add(const Flow& flow, double mean_pressure, const ScalarLevel
   for (Index first = shape_.places.y.begin; first < shape_.places.y.end;
        first += heights_in_round_) {
     const Range heights = shape_.places.y.intersect({first, first + heights_in_round_});
-    const View cells = view_of(cells_, {heights, kept_.z, columns_at(team_.x_place())}, values_);
-    flow.u.form().is_float ? read_cells<float>(flow, mean_pressure, cells)
-                           : read_cells<double>(flow, mean_pressure, cells);
-    send_along_x(cells);
-    const Box places = at_heights(lines_of(team_.rank()), heights);
-    const View lines = view_of(lines_, places, values_);
-    receive_along_x(places, lines);
-    if (!shape_.wanted.keeps_z) sum_along_z(lines);
+    cells_.reshape({heights, kept_.z, columns_at(team_.x_place())}, values_);
+    flow.u.form().is_float ? read_cells<float>(flow, mean_pressure)
+                           : read_cells<double>(flow, mean_pressure);
+    send_along_x();
+    lines_.reshape(at_heights(lines_of(team_.rank()), heights), values_);
+    receive_along_x();
+    if (!shape_.wanted.keeps_z) sum_along_z();
     const Range own = kept_.y.intersect(heights);
     team_.threads.for_each(own.size(), [&](Index n, int) {
-      keep(lines, own.begin + n, flow.time, levels, slot, weight);
+      keep(own.begin + n, flow.time, levels, slot, weight);
+      lines_.release(own.begin + n);
     });
   }
 }
 
 template <class Real>
-void LocalSampler::read_cells(const Flow& flow, double mean_pressure, const View& cells) {
-  const Box block = at_heights(flow.u.box(), cells.box.y);
+void LocalSampler::read_cells(const Flow& flow, double mean_pressure) {
+  const Box block = at_heights(flow.u.box(), cells_.view().box.y);
   const Flow still = shifter_ ? shifted<Real>(flow, block) : flow;
   team_.threads.for_each(block.y.size(), [&](Index n, int thread) {
     const Index j = block.y.begin + n;
     Buffer& sums = of_line_[thread];
     std::ranges::fill(sums.span(), 0.0);
+    const auto take = [&](double* columns) { take_sums(sums, block.x.size(), columns); };
     for (Index k = block.z.begin; k < block.z.end; ++k) {
       add_cells(line_of<Real>(still, mean_pressure, j, k), sums.data());
-      if (shape_.wanted.keeps_z) take_sums(sums, block.x.size(), cells.line(j, k));
+      if (shape_.wanted.keeps_z) cells_.write(j, k, take);
     }
-    if (!shape_.wanted.keeps_z) take_sums(sums, block.x.size(), cells.line(j, 0));
+    if (!shape_.wanted.keeps_z) cells_.write(j, 0, take);
   });
+  if (shifter_) shifter_->verify<Real>();
 }
 
 // A shift is linear, and alike at every x, so the signals may as well be formed after it.
@@ -166,11 +163,13 @@ Flow LocalSampler::shifted(const Flow& flow, const Box& block) {
     return {lines.line(0, firsts[field]), box, box.z.size() * lines.stride_z, lines.stride_z};
   };
 
+  std::atomic<BitSum<Real>> written = 0;
   team_.threads.for_each(fields * (block.y.size() + 1), [&](Index task, int) {
     const Index field = task % fields, j = block.y.begin + task / fields;
     const BasicView<Real> to = copy_of(field);
     const auto variable = static_cast<Variable>(field);
-    for (Index k = to.box.z.begin; k < to.box.z.end && j < to.box.y.end; ++k) {
+    if (j == to.box.y.end) return;
+    for (Index k = to.box.z.begin; k < to.box.z.end; ++k) {
       const Real* const from = line_in<Real>(field_of(flow, variable), j, k);
       if (variable == Variable::p)
         extrapolate(from, line_in<Real>(flow.p_before, j, k), flow.p_weight, block.x.size(),
@@ -178,8 +177,9 @@ Flow LocalSampler::shifted(const Flow& flow, const Box& block) {
       else
         std::copy_n(from, block.x.size(), to.line(j, k));
     }
+    written += bit_sum(to, {j, j + 1});
   });
-  shifter_->shift(lines);
+  shifter_->shift<Real>(lines, written);
 
   Flow still = flow;
   for (Index field = 0; SplitView * view : {&still.u, &still.v, &still.w, &still.p})
@@ -223,49 +223,64 @@ void LocalSampler::take_sums(Buffer& sums, Index cells, double* columns) const {
 }
 
 // A message runs over the heights, the rows, and the sender's columns.
-void LocalSampler::send_along_x(const View& cells) {
+void LocalSampler::send_along_x() {
+  const ConstView cells = cells_.view();
   send_to_each(along_x_, [&](Index member) {
     const Box wanted =
         at_heights(lines_of(team_.layout.rank(member, team_.z_place())), cells.box.y);
     const bool has_any = !wanted.empty() && wanted.x.contains(columns_at(team_.x_place()).begin);
     return team_.mesh.copy_of(has_any ? std::span(cells.line(wanted.y.begin, wanted.z.begin),
                                                   wanted.y.size() * cells.stride_y)
-                                      : std::span<double>());
+                                      : std::span<const double>());
   });
+  release(cells_);
 }
 
-void LocalSampler::receive_along_x(const Box& places, const View& lines) {
+void LocalSampler::release(SummedRows& rows) {
+  const Range heights = rows.view().box.y;
+  team_.threads.for_each(heights.size(), [&](Index n, int) { rows.release(heights.begin + n); });
+}
+
+void LocalSampler::receive_along_x() {
+  const Box box = lines_.view().box;
   received_.receive(along_x_);
-  team_.threads.for_each(places.y.size(), [&](Index n, int) {
-    for (Index member = 0; member < along_x_.size(); ++member) {
-      const std::span<const double> message = received_[member].doubles();
-      if (message.empty()) continue;
-      const Range columns = columns_at(member);
-      const Index in_row = columns.size() * values_;
-      const double* from = message.data() + n * places.z.size() * in_row;
-      for (Index k = places.z.begin; k < places.z.end; ++k, from += in_row)
-        add_scaled(&lines(places.y.begin + n, k, columns.begin * values_), 1, from, in_row);
-    }
+  team_.threads.for_each(box.y.size(), [&](Index n, int) {
+    for (Index row = 0; row < box.z.size(); ++row)
+      lines_.write(box.y.begin + n, box.z.begin + row, [&](double* line) {
+        for (Index member = 0; member < along_x_.size(); ++member) {
+          const std::span<const double> message = received_[member].doubles();
+          if (message.empty()) continue;
+          const Range columns = columns_at(member);
+          const Index in_row = columns.size() * values_;
+          add_scaled(line + (columns.begin * values_ - box.x.begin), 1,
+                     &message[(n * box.z.size() + row) * in_row], in_row);
+        }
+      });
   });
   received_.release();
 }
 
 // Leaves the whole sums in the lines at this rank's kept heights.
-void LocalSampler::sum_along_z(const View& lines) {
-  const auto part_of = [&](Rank rank) {
-    const Range heights = shape_.places_of(team_.layout, rank).y.intersect(lines.box.y);
-    return heights.empty()
-               ? std::span<double>()
-               : std::span(lines.line(heights.begin, 0), heights.size() * lines.stride_y);
+void LocalSampler::sum_along_z() {
+  const ConstView lines = lines_.view();
+  const auto heights_of = [&](Index member) {
+    const Rank rank = team_.layout.rank(team_.x_place(), member);
+    return shape_.places_of(team_.layout, rank).y.intersect(lines.box.y);
   };
   send_to_each(along_z_, [&](Index member) {
-    return team_.mesh.copy_of(part_of(team_.layout.rank(team_.x_place(), member)));
+    const Range heights = heights_of(member);
+    return team_.mesh.copy_of(
+        heights.empty() ? std::span<const double>()
+                        : std::span(lines.line(heights.begin, 0), heights.size() * lines.stride_y));
   });
+  release(lines_);
   received_.receive(along_z_);
-  const std::span<double> own = part_of(team_.rank());
-  std::ranges::fill(own, 0);
-  for (const Message& message : received_.messages())
-    add_scaled(own.data(), 1, message.doubles().data(), std::ssize(own));
+  const Range own = heights_of(along_z_.place());
+  for (Index n = 0; n < own.size(); ++n)
+    lines_.write(own.begin + n, 0, [&](double* line) {
+      for (const Message& message : received_.messages())
+        add_scaled(line, 1, &message.doubles()[n * lines.stride_y], lines.stride_y);
+    });
   received_.release();
 }
 
@@ -278,8 +293,9 @@ void LocalSampler::change(Index j, std::span<const double> values, const auto& b
   bits_[j - kept_.y.begin] += gain;
 }
 
-void LocalSampler::keep(const View& lines, Index j, double time, const ScalarLevels& levels,
-                        Index slot, double weight) {
+void LocalSampler::keep(Index j, double time, const ScalarLevels& levels, Index slot,
+                        double weight) {
+  const ConstView lines = lines_.view();
   const AverageSettings& wanted = shape_.wanted;
   const View all = sums();
   const Grid& grid = settings_.grid;

@@ -6,6 +6,7 @@
 
 #include "analysis/sampling/cell_sums.hpp"
 #include "analysis/sampling/line_shifter.hpp"
+#include "analysis/sampling/summed_rows.hpp"
 #include "analysis/statistics/local_shape.hpp"
 #include "messages/all_to_all.hpp"
 #include "stepping/simulation.hpp"
@@ -40,11 +41,9 @@ class LocalSampler {
   // have travelled along x.
   Range columns_at(Index x_place) const;
   Box lines_of(Rank rank) const;
-  // Over `values`, which has `each` of them for each of `places`.
-  static View view_of(std::vector<double>& values, const Box& places, Index each);
 
   template <class Real>
-  void read_cells(const Flow& flow, double mean_pressure, const View& cells);
+  void read_cells(const Flow& flow, double mean_pressure);
   // The fluctuations of `block`, with its far faces, as they lie in the walls' frame. They are
   // valid until the next call.
   template <class Real>
@@ -53,11 +52,11 @@ class LocalSampler {
   CellLine<Real> line_of(const Flow& flow, double mean_pressure, Index j, Index k) const;
   // Adds a line's sums to its columns, and clears them.
   void take_sums(Buffer& sums, Index cells, double* columns) const;
-  void send_along_x(const View& cells);
-  void receive_along_x(const Box& places, const View& lines);
-  void sum_along_z(const View& lines);
-  void keep(const View& lines, Index j, double time, const ScalarLevels& levels, Index slot,
-            double weight);
+  void send_along_x();
+  void receive_along_x();
+  void sum_along_z();
+  void release(SummedRows& rows);
+  void keep(Index j, double time, const ScalarLevels& levels, Index slot, double weight);
   View sums() { return View::packed(sums_.data(), shape_.in_array(kept_)); }
   std::uint64_t sum_of_plan() const;
   // Calls `body`, which changes these values at the height j, and no others.
@@ -80,7 +79,7 @@ class LocalSampler {
   std::optional<LineShifter> shifter_;
   WholeRound received_;
   // These are valid only within `add`.
-  std::vector<double> cells_, lines_;
+  SummedRows cells_, lines_;
   std::vector<Buffer> of_line_;  // for each thread
 
   Buffer sums_;

@@ -95,8 +95,9 @@ HWY_FLATTEN CorrectionBits<Real> correct_lines(const Correction<Real>& correctio
       // Past the line's end the old values stay, since the next line's ghosts may be there.
       put(hn::Xor(older, inside(hn::Xor(older, pressure))), p_before, of_new_p);
     });
-    of_far_phi += bits_of(phi[box.x.size()]);
+    of_far_phi += bits_of(phi[-1]) + bits_of(phi[box.x.size()]);
   }
+  if (rows.begin == box.z.begin) of_far_phi += sum_before_z(c.phi, {j, j + 1});
   if (rows.end == box.z.end) {
     of_far_faces += sum_past_z(c.velocity[kW], {j, j + 1});
     of_far_phi += sum_past_z(c.phi, {j, j + 1});

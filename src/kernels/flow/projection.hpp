@@ -39,7 +39,7 @@ struct PlaneCorrection {
   CurvatureWeights curvature;
 };
 
-// Of the cells that a correction read, with the far faces and the ghosts ahead of phi.
+// Of the cells that a correction read, with the far faces and the ghosts of phi.
 template <class Real>
 struct UncorrectedBits {
   BitSum<Real> fields = 0;  // all together

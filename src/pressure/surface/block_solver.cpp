@@ -220,8 +220,7 @@ BitSum<Real> BlockSolver<Real>::transform_back() {
   const PassSums<Real> sums = for_each_plane([&](Index j, const Real* next, Real* scratch) {
     const BitSum<Real> read =
         fft_.inverse(plane(j), x_.has_faces() ? x_jumps(j) : nullptr, scratch, next);
-    return PassSums<Real>{read,
-                          bit_sum(field_, {j, j + 1}) + sum_of_ghosts_ahead(field_, {j, j + 1})};
+    return PassSums<Real>{read, bit_sum(field_, {j, j + 1}) + sum_of_ghosts(field_, {j, j + 1})};
   });
   require_same_sum(sums.read, spectrum_sum_, kSpectrum);
   return sums.written;

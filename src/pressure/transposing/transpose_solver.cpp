@@ -80,8 +80,7 @@ class TransposeSolver final : public PressureSolver<double> {
     transform_x(Direction::inverse, slab, sum);
     if (to_slabs_) to_slabs_->back(field_, sum);
     fill_ghosts(sum);
-    const BitSum<double> left = sum_of_cells() + sum_of_ghosts_ahead(field_, field_.box.y);
-    for (const int axis : {kU, kW}) sum.remove(layer(-along(axis), true));
+    const BitSum<double> left = sum_of_cells() + sum_of_ghosts(field_, field_.box.y);
     require_same_sum(left, sum.value(), "the transposing solve of the pressure");
     return left;
   }

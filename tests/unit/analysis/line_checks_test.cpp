@@ -3,8 +3,11 @@
 #include <csignal>
 
 #include "analysis/observed_run.hpp"
+#include "analysis/sampling/line_shifter.hpp"
 #include "analysis/sampling/line_spectra.hpp"
+#include "analysis/sampling/summed_rows.hpp"
 #include "base/wrong_bits.hpp"
+#include "flipped_bit.hpp"
 #include "next_buffers.hpp"
 
 namespace millrace {
@@ -72,6 +75,62 @@ TEST(LineSpectra, AFlipInALineThatWaitsForItsTransformIsFound) {
   work.lines.back() = 0.5;
   work.transform(fft, 80, written, work.modes);
   EXPECT_THROW(work.verify(), WrongBits);
+}
+
+enum class Struck { nothing, copied_line, message_out, message_back, shifted_line, cell_after };
+
+// Rank 0 sends to rank 1 and then to itself, twice. Its own message waits meanwhile.
+template <class Real>
+void shift_lines(Struck struck) {
+  const Case settings = small_channel("");
+  const Layout layout = Layout::even(settings.grid, 2, 1, PressureMethod::surface, Scheme::rk3);
+  run_in_process(layout, 1, [&](Team& team) {
+    const auto is = [&](Struck what) { return struck == what && team.rank() == Rank(0); };
+    LineShifter shifter(settings, team, 1000);
+    shifter.set_time(0.3);
+    const BasicView<Real> lines = shifter.room_for<Real>(4 * kBundleOf<Real>);
+    const Range x = lines.box.x;
+    for (Index k = 0; k < lines.box.z.end; ++k)
+      std::iota(lines.line(0, k), lines.line(0, k) + x.size(), static_cast<Real>(k));
+    const BitSum<Real> written = bit_sum(lines, {0, 1});
+    const auto buffers = next_buffers(team.mesh);
+    const int struck_send = is(Struck::message_out) ? 1 : is(Struck::message_back) ? 3 : 0;
+    team.mesh.trace([&, sends = 0](const MeshEvent& event) mutable {
+      if (event.kind != MeshEvent::Kind::sent || ++sends != struck_send) return;
+      for (const std::span<std::uint8_t> buffer : buffers)
+        if (std::ssize(buffer) < 2 * event.bytes) buffer[64] ^= 1;
+    });
+    std::optional<FlippedBit> flipped;
+    if (is(Struck::copied_line)) flipped.emplace(lines(0, 5, x.begin));
+    shifter.shift(lines, written);
+    if (is(Struck::shifted_line)) flipped.emplace(lines(0, 5, x.begin));
+    if (is(Struck::cell_after)) flipped.emplace(lines(0, 5, x.end));
+    shifter.verify<Real>();
+  });
+}
+
+TEST(LineShifter, AFlipInItsLinesOrInAMessageThatWaitsIsFound) {
+  for (const auto shift : {shift_lines<double>, shift_lines<float>}) {
+    EXPECT_NO_THROW(shift(Struck::nothing));
+    for (const Struck struck : {Struck::copied_line, Struck::message_out, Struck::message_back,
+                                Struck::shifted_line, Struck::cell_after})
+      EXPECT_THROW(shift(struck), WrongBits) << static_cast<int>(struck);
+  }
+}
+
+TEST(SummedRows, AFlipCountsOnlyBetweenARowsWritingAndItsRelease) {
+  SummedRows rows;
+  rows.reshape({{4, 6}, {0, 2}, {1, 3}}, 3);
+  const auto write = [&](Index j) {
+    for (const Index k : {0, 1}) rows.write(j, k, [](double* row) { row[2] += 7; });
+  };
+  const FlippedBit early(rows.view()(4, 1, 4));
+  write(4);
+  write(5);
+  EXPECT_EQ(rows.view()(4, 1, 4), 0);
+  const FlippedBit late(rows.view()(5, 1, 4));
+  EXPECT_NO_THROW(rows.release(4));
+  EXPECT_THROW(rows.release(5), WrongBits);
 }
 
 // Its first message is struck while the second is awaited.

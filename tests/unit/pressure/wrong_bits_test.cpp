@@ -50,7 +50,7 @@ TYPED_TEST(PressureChecks, ASolveReturnsTheSumOfWhatItLeaves) {
     this->on_each_method(in_x, in_z, [](auto& solver, BitSum<TypeParam> of_source) {
       const BitSum<TypeParam> left = solver.solve(of_source);
       const Range y = solver.field().box.y;
-      EXPECT_EQ(left, bit_sum(solver.field(), y) + sum_of_ghosts_ahead(solver.field(), y));
+      EXPECT_EQ(left, bit_sum(solver.field(), y) + sum_of_ghosts(solver.field(), y));
     });
 }
 
@@ -104,9 +104,8 @@ TEST(TransposingSolve, AFlipBetweenItsPassesIsFound) {
           try {
             const BitSum<double> left = solver->solve(std::nullopt);
             fault.get();
-            missed += left == bit_sum(field, field.box.y) + sum_of_ghosts_ahead(field, field.box.y)
-                          ? 1
-                          : 0;
+            missed +=
+                left == bit_sum(field, field.box.y) + sum_of_ghosts(field, field.box.y) ? 1 : 0;
           } catch (const WrongBits&) {
             fault.get();
           }
