@@ -145,7 +145,7 @@ class ProtectionRun {
     CopyReader shard(is_new ? unsynced : final_path(home_.folder, whole_), whole_);
     // Here rather than in the solver, whose job would wait for it.
     if (!task_.source && is_coded(task_.record)) {
-      verify_code(shard, task_.record, [&] { move_on(); });
+      check_code(shard);
       phases.end("decoding it");
     }
     const double called_at = monotonic_seconds();
@@ -211,6 +211,18 @@ class ProtectionRun {
     write_joined_shard(home_, task_, before_read, result_);
     owner_.copy = whole_ = Copy::whole(task_.dataset, result_.record);
     for (Party& holder : holders_) holder.copy.shard_checksum = whole_.shard_checksum;
+  }
+
+  // The leader gives up a save whose code is wrong, so a slip in the decoding must not pass for
+  // that.
+  void check_code(const CopyReader& shard) {
+    const auto decode = [&] { verify_code(shard, task_.record, [&] { move_on(); }); };
+    try {
+      decode();
+    } catch (const WrongBits&) {
+      result_.has_slipped = true;
+      decode();
+    }
   }
 
   void check_own_copy() {

@@ -153,6 +153,11 @@ ProtectResult Machines::protect(Machine& owner, const ProtectTask& task) {
     }
     return result;
   }
+  if (task.dataset.kind == DatasetKind::save && !task.source &&
+      std::exchange(owner.miscodes, false))
+    owner.miscoded.insert(task.dataset);
+  result.has_slipped = owner.miscoded.contains(task.dataset);
+  if (result.has_slipped) return fail_on(owner.info.name, ": wrong bits"), result;
   Index joined = 0;
   for (const JoinSource& part : task.parts)
     for (const ShardRecord& shard : part.shards) {

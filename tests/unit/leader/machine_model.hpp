@@ -96,6 +96,8 @@ struct Machine {
   Floor floor;
   bool withholds_joins = false;  // it writes their shards, but does not yet report them
   bool crashes_solvers = false;
+  bool miscodes = false;  // its next save
+  std::set<DatasetId> miscoded;
   bool flips_a_bit = false;      // in its next step, and no check sees that
   std::optional<Symptom> errs;   // likewise, but it shows at once
   bool always_errs = false;      // so `errs` holds for every step

@@ -91,6 +91,24 @@ TEST(WrongBits, AnErrorCostsOneReturnToTheSaveAndItsMachineAStrike) {
       }
 }
 
+// A routine save is dropped. The last one is computed again.
+TEST(WrongBits, ASaveThatWasCodedWronglyIsGivenUpAtOnce) {
+  for (const Index save_every : {Index{10}, kEndless}) {
+    Stepping run(pinned(4, kSteps, save_every), 1);
+    Machine& faulty = run.rank(2);
+    faulty.miscodes = true;
+    run.world.run_until([&] { return !faulty.miscoded.empty(); }, 300);
+    const auto has_moved_on = [&] {
+      return run.status()["attempt"] == 2 ||
+             run.status()["saved_step"] > faulty.miscoded.begin()->step.value;
+    };
+    run.world.run_until(has_moved_on, 20);
+    run.expect_an_undisturbed_end();
+    EXPECT_EQ(run.status()["attempt"], save_every == kEndless ? 2 : 1);
+    EXPECT_THAT(strikes_in(run.world), ElementsAre(Pair(faulty.info.name, 1)));
+  }
+}
+
 TEST(WrongBits, ARowThatChangesInItsWorkerCostsOneReturnToTheSave) {
   for (const auto change : {+[](Row& row) { row.dissipation = std::nextafter(row.dissipation, 9); },
                             +[](Row& row) { row.step.value ^= 1024; }}) {

@@ -55,6 +55,7 @@ void take_result(Cluster& cluster, Job& job, Rank rank, const ProtectResult& res
     note_failed_copies(cluster, owner, result);
     save->own_faults.erase(rank);
     if (result.culprit.empty() || result.culprit == owner.name()) save->own_faults.insert(rank);
+    if (result.has_slipped && result.culprit == owner.name()) save->miscoded = rank;
     return;
   }
   save->errors[rank].erase(id.kind);
@@ -293,7 +294,10 @@ void watch_saves(Cluster& cluster, Job& job) {
   if (!save.notice) return;
   const std::optional<Rank> hung = find_hung_rank(cluster, job, save);
   if (!hung && save.errors.empty()) return;
-  const Rank rank = hung ? *hung : save.unwritten.value_or(save.errors.begin()->first);
+  const bool is_miscoded = save.miscoded && save.errors.contains(*save.miscoded);
+  const Rank rank = hung          ? *hung
+                    : is_miscoded ? *save.miscoded
+                                  : save.unwritten.value_or(save.errors.begin()->first);
   const std::string error =
       hung ? "its disk does not answer" : save.errors.at(rank).begin()->second;
   // A later save would only hang behind it, if the solver could even begin one.
@@ -301,7 +305,7 @@ void watch_saves(Cluster& cluster, Job& job) {
   const bool lacks_room = hung || save.unwritten || is_full(*run.members[rank.value]);
   // Failures of holders are not the owner's, while there are others to try.
   if (lacks_room ? waited < seconds_to_wait_for_room(cluster, job, save)
-                 : cluster.now - save.placed_at < patience(job))
+                 : !is_miscoded && cluster.now - save.placed_at < patience(job))
     return;
 
   job.held_up_since = job.held_up_since.value_or(save.since);

@@ -119,6 +119,7 @@ struct PendingSave {
   std::map<Rank, std::map<DatasetKind, std::string>> errors;  // none is empty
   std::set<Rank> own_faults;                                  // whose last error no holder caused
   std::optional<Rank> unwritten;                  // its solver could not write the shard
+  std::optional<Rank> miscoded;                   // its shard does not decode, and never will
   std::map<NodeName, std::vector<double>> waits;  // shards' seconds, by the node slowest for each
   std::set<NodeName> dropped;                     // holders that became unusable meanwhile
   std::optional<double> refused_since;            // its shards fit, but no disk takes a copy
