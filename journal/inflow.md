@@ -109,13 +109,34 @@ so its place is unknown.
 With nothing in the box, 30 fixed steps stayed within 2e-5 of a periodic job in double, and had its very bits under a gradient, a reversing ramp, a geostrophic wind with
 stratification, Couette flow, a wave on the walls and a canopy. A turbine in a veering wind, with both fringes, had the same bits on 1 and 3 threads, and was within 2e-15 on 3 x 2 ranks.
 
+## The pressure rang in the fringe
+
+A branch differed from its parent by up to 3%, which was put down to a first pressure that lacked the fringe's. That guess was mostly wrong: 200 trials of the first
+step left the difference as it was, and the two pressures differed by 3 in 8.
+
+The blend damped the stages' guess of the pressure along with the rest. So a projection found only the part 1 - s of that guess's error, where s is the share. With the
+extrapolation, the error obeys e' = s (2 e - e_before), which rings, and decays only as the root of s. At a share of 0.9 its period is 19 steps, and the parent's drive showed just that.
+Every job had it, and not only a branch.
+
+Now the blend takes both predictions without their guesses, so one projection finds the whole pressure. The guesses' difference is kept for three planes at a time.
+The mean force still has the old memory, but only by the box's mean share. A start then makes three trials of its whole first step, which project only what the blend adds.
+
+This is the largest difference in u, 0.1 or ten steps after the branch.
+
+| Case | As it was | Trials alone | The new blend alone | Both |
+| --- | --- | --- | --- | --- |
+| Rotation, with w up to 14; dt 0.01 | 2.8e-2 | 3.0e-2 | 2.1e-3 | 3.6e-4 |
+| From rest into a profile of 25; dt 0.005 | 2.8e-2 | 3.1e-2 | 7.8e-3 | 2.2e-3 |
+| The same, dt 0.0025 | 4.2e-3 | 1.0e-3 | 1.8e-3 | 4.2e-4 |
+
+The laws' `"mean"` has the usual viscosity again. With their gradient of 0.5 it still missed by 0.24, but by 2.8e-4, 2.2e-5, 2.3e-6 and 2.6e-7 as the step was halved.
+That profile crosses 1.25 cells of a lagging grid in a step, and half that gradient still missed by 2.3e-3. The pair now has a quarter of it. The figures above this section are from before this change.
+
 ## Left out, and open
 
 - `rk3` is refused. So are averages along a fringe, and a changing drive with `"mean"`.
 - A laminar flow with heated walls and a scalar that enters cold took 359 steps, where a periodic one took 62. Probably `settling_rate` takes the diffusion of a
   plane's mean for its change, though the fringe balances it. A turbulent one took 197 against 192.
-- A start's first pressure lacks the fringe's. So [a branch's first step is kicked there](bugs/a-branch-is-kicked-in-the-fringe.md). In the law of branches that left 0.14% of the bulk velocity beside a
-  turning profile, and 0.6% of the peak where the start was 17 times slower than its inflow. The laws' `"mean"` is therefore more viscous than their other cases. Trials of both flows in turn would mend that.
 - The two flows send their own messages. Sharing them would save latency on a large cluster, where none of this has been timed.
 - The fringe's work is not measured, so the box's own energy residual cannot be told from it.
 - `plan` judges the grid by the inflow's friction, though a forest in the box may need finer cells.

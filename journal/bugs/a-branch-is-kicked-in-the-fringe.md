@@ -1,7 +1,7 @@
 # A branch is kicked in the fringe
 
 **Found by.** The law that a branch goes on as its parent did. Its feature `profile` was then made more viscous, so that the start is near the
-inflow. `test_a_branch_goes_on_as_its_parent_while_the_fringe_works_hard` has a case of the first kind, and is expected to fail.
+inflow. `test_a_branch_goes_on_as_its_parent_while_the_fringe_works_hard` has a case of the first kind.
 
 **Cause.** `find_first_pressure` makes its trials without the blend. So the first step's stages lack the pressure that the fringe had in the parent.
 
@@ -16,4 +16,4 @@ inflow. `test_a_branch_goes_on_as_its_parent_while_the_fringe_works_hard` has a 
 It falls at least as the square of the step, as the manual says of any branch. It is large only while the flow that enters the fringe is far from the inflow.
 A job that resumes has its own pressure, and is not touched.
 
-**Open.** The trials would have to be amended as steps are, with a precursor's and the flow's made in turn.
+**Fix.** The first pressure was the smaller cause. The larger was a pressure that rang in the fringe of every job. [The journal](../inflow.md#the-pressure-rang-in-the-fringe) has both.

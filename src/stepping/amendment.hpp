@@ -6,6 +6,12 @@
 
 namespace millrace::inline stepping {
 
+// Those from which the stages took their guesses. Both have their ghosts.
+template <class Real>
+struct LastPressures {
+  BasicView<const Real> p, p_before;
+};
+
 // What the stages have made. The fluctuations have u and w on the block's far faces, and no ghosts.
 template <class Real>
 struct Prediction {
@@ -16,6 +22,8 @@ struct Prediction {
   // It has their means, and the surveys that are yet to be summed over the job.
   SweepTables& tables;
   DeliveredBits<Real>& bits;
+  LastPressures<Real> pressures;
+  PressureGuess guess;  // over the whole step
 };
 
 template <class Real>
@@ -30,6 +38,8 @@ class Amendment {
   virtual double shift(const SweepTables& tables, MeanFlow& means) const = 0;
   // The rms that it may have given a scalar, whose planes are these.
   virtual double reach(Index scalar, std::span<const ScalarPlane> planes) const = 0;
+  // Whether the projection leaves the pressure's arbitrary constant as it is.
+  virtual bool keeps_constant() const { return false; }
 };
 
 }  // namespace millrace::inline stepping

@@ -27,7 +27,11 @@ double share_at(const std::optional<Fringe::Span>& span, double place, double pe
 
 template <class Real>
 FringeBlend<Real>::FringeBlend(const Case& settings, const Block& block, const Inflow<Real>& inflow)
-    : settings_(settings), block_(block), inflow_(inflow), gains_(block.box.y.size()) {
+    : settings_(settings),
+      block_(block),
+      inflow_(inflow),
+      gains_(block.box.y.size()),
+      gaps_(block.team.threads.size(), PressureGaps<Real>(block.box)) {
   const Index cells = block.box.x.size() + 2 * kVectorValues<Real>;
   for (std::vector<Real>& shares : along_x_) shares.resize(cells);
   for (std::vector<Real>& shares : along_z_) shares.resize(block.box.z.size() + 1);
@@ -80,8 +84,9 @@ std::uint64_t FringeBlend<Real>::digest() const {
 }
 
 template <class Real>
-auto FringeBlend<Real>::fields_in(const Prediction<Real>& prediction, Index j) const -> Fields {
-  const auto [targets, origins, means] = inflow_.predicted();
+auto FringeBlend<Real>::fields_in(const Prediction<Real>& prediction,
+                                  const PressureGaps<Real>& gaps, Index j) const -> Fields {
+  const auto [targets, origins, means, pressures] = inflow_.predicted();
   const SweepTables& own = prediction.tables;
   Fields fields;
   for (Index n = 0; n < means.fields(); ++n)
@@ -89,22 +94,43 @@ auto FringeBlend<Real>::fields_in(const Prediction<Real>& prediction, Index j) c
                  targets[n],
                  (origins[n][j] - own.origins[n][j]) + (means[n][j] - own.last_means()[n][j]),
                  {along_x_[n == kU ? 0 : 1].data(), along_z_[n == kW ? 0 : 1].data()}};
+
+  // The band damps what a pressure does to u and w, as it does in a projection.
+  const Grid& grid = block_.grid;
+  const double along = prediction.step * own.band.weight()[j];
+  const Real* const here = gaps.plane(j);
+  const Index stride = gaps.stride();
+  const auto in_y = [&](Index face) {
+    if (face == 0 || face == grid.ny()) return Push<Real>{};
+    return Push<Real>{gaps.plane(face - 1), gaps.plane(face), stride,
+                      prediction.step / grid.gap(face)};
+  };
+  fields[kU].push = {here - 1, here, stride, along / grid.dx()};
+  fields[kV].push = in_y(j);
+  fields[kV].push_above = in_y(j + 1);
+  fields[kW].push = {here - stride, here, stride, along / grid.dz()};
   return fields;
 }
 
 template <class Real>
-void FringeBlend<Real>::for_each_run(Range rows, const auto& body) const {
+bool FringeBlend<Real>::has_share_in_z(Range rows) const {
   const auto has_share = [&](const std::vector<Real>& shares) {
     return std::ranges::any_of(std::span(shares).subspan(rows.begin, rows.size() + 1),
                                [](Real share) { return share != 0; });
   };
-  if (std::ranges::any_of(along_z_, has_share)) return body(Range{0, block_.box.x.size()});
+  return std::ranges::any_of(along_z_, has_share);
+}
+
+template <class Real>
+void FringeBlend<Real>::for_each_run(Range rows, const auto& body) const {
+  if (has_share_in_z(rows)) return body(Range{0, block_.box.x.size()});
   for (const Range cells : runs_) body(cells);
 }
 
 template <class Real>
-void FringeBlend<Real>::blend_plane(const Prediction<Real>& prediction, Index j, bool with_v) {
-  const Fields fields = fields_in(prediction, j);
+void FringeBlend<Real>::blend_plane(const Prediction<Real>& prediction,
+                                    const PressureGaps<Real>& gaps, Index j, bool with_v) {
+  const Fields fields = fields_in(prediction, gaps, j);
   SweepTables& tables = prediction.tables;
   const Index last_row = block_.box.z.size(), last_cell = block_.box.x.size();
   DeliveredBits<Real>& gains = gains_[j] = {};
@@ -136,8 +162,9 @@ void FringeBlend<Real>::blend_plane(const Prediction<Real>& prediction, Index j,
 }
 
 template <class Real>
-void FringeBlend<Real>::blend_v(const Prediction<Real>& prediction, Index j) {
-  const Blended<Real> v = fields_in(prediction, j)[kV];
+void FringeBlend<Real>::blend_v(const Prediction<Real>& prediction, const PressureGaps<Real>& gaps,
+                                Index j) {
+  const Blended<Real> v = fields_in(prediction, gaps, j)[kV];
   for (Index row = 0; row < block_.box.z.size(); ++row)
     for_each_run({row, row + 1}, [&](Range cells) {
       gains_[j].fields += blend_cells(v, {j, {row, row + 1}, cells}).bits;
@@ -154,12 +181,28 @@ void FringeBlend<Real>::amend(const Prediction<Real>& prediction) {
   ThreadPool& threads = block_.team.threads;
   const Range planes = block_.box.y;
   const Index chunks = std::min<Index>(threads.size(), planes.size());
-  threads.for_each(chunks, [&](Index chunk, int) {
+  const Range whole_row{0, block_.box.x.size()};
+  const std::span<const Range> runs = has_share_in_z({0, block_.box.z.size()})
+                                          ? std::span(&whole_row, 1)
+                                          : std::span<const Range>(runs_);
+  for (PressureGaps<Real>& gaps : gaps_)
+    gaps.begin(prediction, inflow_.predicted().pressures, runs);
+  threads.for_each(chunks, [&](Index chunk, int thread) {
     const Range own = planes.part(chunk, chunks);
-    for (Index j = own.begin; j < own.end; ++j) blend_plane(prediction, j, j > own.begin);
+    PressureGaps<Real>& gaps = gaps_[thread];
+    for (const Index j : {own.begin - 1, own.begin}) gaps.find(j);
+    for (Index j = own.begin; j < own.end; ++j) {
+      gaps.find(j + 1);
+      blend_plane(prediction, gaps, j, j > own.begin);
+      gaps.drop(j - 1);
+    }
+    for (const Index j : {own.end - 1, own.end}) gaps.drop(j);
   });
-  threads.for_each(chunks - 1, [&](Index chunk, int) {
-    blend_v(prediction, planes.part(chunk + 1, chunks).begin);
+  threads.for_each(chunks - 1, [&](Index chunk, int thread) {
+    const Index face = planes.part(chunk + 1, chunks).begin;
+    for (const Index j : {face - 1, face}) gaps_[thread].find(j);
+    blend_v(prediction, gaps_[thread], face);
+    for (const Index j : {face - 1, face}) gaps_[thread].drop(j);
   });
   for (const DeliveredBits<Real>& gains : gains_) prediction.bits.add(gains);
   require_same_sum(digest(), shares, "the weights of the fringe");

@@ -1,9 +1,13 @@
 // Blends a step's prediction into the inflow's, within the fringe. Neither has been projected yet,
 // so both have their far faces, and a flow that equals its inflow keeps every bit.
+//
+// Both count as they would be without their guesses of the pressure. A blend that damped the guess
+// would leave most of its error for the next step, where it would ring (journal/inflow.md).
 #pragma once
 
 #include "kernels/flow/blend.hpp"
 #include "stepping/amendment.hpp"
+#include "stepping/pressure_gaps.hpp"
 
 namespace millrace::inline stepping {
 
@@ -16,6 +20,7 @@ class Inflow {
   struct Predicted {
     const FieldsOf<Real>& fields;
     const MeanFlow &origins, &means;
+    LastPressures<Real> pressures;
   };
   virtual Predicted predicted() const = 0;
   // After the last projection that it has finished.
@@ -39,11 +44,14 @@ class FringeBlend final : public Amendment<Real> {
 
   void find_shares(const Prediction<Real>& prediction);
   std::uint64_t digest() const;
-  Fields fields_in(const Prediction<Real>& prediction, Index j) const;
+  Fields fields_in(const Prediction<Real>& prediction, const PressureGaps<Real>& gaps,
+                   Index j) const;
+  bool has_share_in_z(Range rows) const;
   // Calls body(cells) for each run of a strip of rows that has a share.
   void for_each_run(Range rows, const auto& body) const;
-  void blend_plane(const Prediction<Real>& prediction, Index j, bool with_v);
-  void blend_v(const Prediction<Real>& prediction, Index j);
+  void blend_plane(const Prediction<Real>& prediction, const PressureGaps<Real>& gaps, Index j,
+                   bool with_v);
+  void blend_v(const Prediction<Real>& prediction, const PressureGaps<Real>& gaps, Index j);
 
   const Case& settings_;
   const Block& block_;
@@ -53,6 +61,7 @@ class FringeBlend final : public Amendment<Real> {
   std::array<std::vector<Real>, 2> along_x_, along_z_;
   std::vector<Range> runs_;                 // of whole vectors that have a share along x
   std::vector<DeliveredBits<Real>> gains_;  // in each plane
+  std::vector<PressureGaps<Real>> gaps_;    // for each thread
 };
 
 }  // namespace millrace::inline stepping

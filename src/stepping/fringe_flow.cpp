@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/error.hpp"
+#include "stepping/fringe_trial.hpp"
 #include "stepping/prefixed.hpp"
 #include "stepping/starting.hpp"
 
@@ -11,6 +12,23 @@ namespace {
 
 // Of its arrays in a save. Its single numbers follow the flow's own, and then their size in bytes.
 constexpr std::string_view kPrecursor = "precursor_";
+
+constexpr int kTrialsOfFringe = 3;
+
+template <class Real>
+double predicted_bulk(const Stepper<Real>& stepper) {
+  const Grid& grid = stepper.tables().grid;
+  double rate = 0;
+  for (Index j = 0; j < grid.ny(); ++j)
+    rate += grid.dy(j) * (stepper.tables().last_means()[kU][j] + stepper.predicted().gathered[j].u);
+  return rate / height_of(grid);
+}
+
+double bulk_of(const Grid& grid, const MeanFlow& means) {
+  double rate = 0;
+  for (Index j = 0; j < grid.ny(); ++j) rate += grid.dy(j) * means[kU][j];
+  return rate / height_of(grid);
+}
 
 }  // namespace
 
@@ -35,12 +53,31 @@ void FringeFlow<Real>::for_each_integrator(const auto& body) {
 template <class Real>
 void FringeFlow<Real>::start() {
   for_each_integrator([](Integrator<Real>& each) { start_built_in(each); });
+  add_pressure_of_fringe();
+}
+
+// From trials of the whole first step, since the blend's force depends on the step's size.
+template <class Real>
+void FringeFlow<Real>::add_pressure_of_fringe() {
+  const double dt = try_step(0, std::nullopt);
+  const double wanted = precursor_ ? predicted_bulk(precursor_->integrator.stepper())
+                                   : bulk_of(settings.grid, mean_->means());
+  FringeTrial<Real> trial(*blend_);
+  for (int n = 0; n < kTrialsOfFringe; ++n) {
+    main_.try_step(dt, &trial);
+    main_.take_first_pressure((wanted - predicted_bulk(main_.stepper())) / dt);
+  }
 }
 
 template <class Real>
 void FringeFlow<Real>::start_from(const Simulation::GiveField& give) {
   start_given(main_, give);
-  if (!precursor_) return;
+  if (precursor_) start_precursor_from(give);
+  add_pressure_of_fringe();
+}
+
+template <class Real>
+void FringeFlow<Real>::start_precursor_from(const Simulation::GiveField& give) {
   const auto is_given = [&](std::string_view array) {
     return std::ranges::any_of(settings.scalars, [&](const ScalarSettings& scalar) {
       return scalar.array_name() == array && value_on_entry(settings, scalar);
@@ -95,17 +132,22 @@ void FringeFlow<Real>::renumber(Step step, double time) {
   for_each_integrator([&](Integrator<Real>& each) { each.renumber(step, time); });
 }
 
+template <class Real>
+double FringeFlow<Real>::try_step(int signal, std::optional<double> size) {
+  double wanted = INFINITY;
+  for_each_integrator(
+      [&](Integrator<Real>& each) { wanted = std::min(wanted, each.begin_step(signal, size)); });
+  return main_.halve_until(wanted, [&](double tried) {
+    return (!precursor_ || precursor_->integrator.try_step(tried)) &&
+           main_.try_step(tried, &*blend_);
+  });
+}
+
 // Neither flow keeps a step until both have accepted it. The precursor's correction then checks
 // the bits that the blend has read.
 template <class Real>
 int FringeFlow<Real>::advance(int signal, std::optional<double> size, bool watched) {
-  double wanted = INFINITY;
-  for_each_integrator(
-      [&](Integrator<Real>& each) { wanted = std::min(wanted, each.begin_step(signal, size)); });
-  const double dt = main_.halve_until(wanted, [&](double tried) {
-    return (!precursor_ || precursor_->integrator.try_step(tried)) &&
-           main_.try_step(tried, &*blend_);
-  });
+  const double dt = try_step(signal, size);
   if (precursor_) precursor_->integrator.finish_step(dt);
   const int received = main_.finish_step(dt, &*blend_);
   verify_inflow();

@@ -31,6 +31,10 @@ class FringeFlow {
   // The precursor comes first.
   void for_each_integrator(const auto& body);
   void verify_inflow() const;
+  void start_precursor_from(const Simulation::GiveField& give);
+  void add_pressure_of_fringe();
+  // Returns the size at which both flows have accepted it.
+  double try_step(int signal, std::optional<double> size);
 
   Integrator<Real> main_;
 

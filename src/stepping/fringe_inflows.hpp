@@ -14,7 +14,8 @@ class Precursor final : public Inflow<Real> {
 
   typename Inflow<Real>::Predicted predicted() const override {
     const SweepTables& tables = integrator.stepper().tables();
-    return {integrator.stepper().predicted_fields(), tables.origins, tables.last_means()};
+    return {integrator.stepper().predicted_fields(), tables.origins, tables.last_means(),
+            integrator.pressures()};
   }
   const MeanFlow& means() const override { return integrator.means(); }
   double variance(Index scalar, Index j) const override {
@@ -30,7 +31,9 @@ class MeanInflow final : public Inflow<Real> {
  public:
   MeanInflow(const Case& ambient, const Block& block);
 
-  typename Inflow<Real>::Predicted predicted() const override { return {zeros_, origins_, means_}; }
+  typename Inflow<Real>::Predicted predicted() const override {
+    return {zeros_, origins_, means_, {zeros_[0], zeros_[0]}};
+  }
   const MeanFlow& means() const override { return means_; }
   double variance(Index /*scalar*/, Index /*j*/) const override { return 0; }
 

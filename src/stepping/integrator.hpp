@@ -39,8 +39,12 @@ class Integrator {
   bool try_step(double dt, Amendment<Real>* amendment = nullptr);
   double halve_until(double dt, const std::function<bool(double)>& succeeds);
   int finish_step(double dt, const Amendment<Real>* amendment = nullptr);
+  // In place of that, before the first step: keeps only the trial's pressure, and adds to the
+  // force.
+  void take_first_pressure(double more_force);
   void await_ghosts() { stepper_.await_ghosts(); }
   const Stepper<Real>& stepper() const { return stepper_; }
+  LastPressures<Real> pressures() const { return {pressures_.p, pressures_.p_before}; }
   const MeanFlow& means() const { return now_.means; }
 
   std::optional<Row> take_row();
@@ -72,6 +76,7 @@ class Integrator {
   void complete_peaks(double time);
   void stop_in_ground();
   void find_first_pressure();
+  void keep_first_pressure();
   void read_state(ByteView scalars, ArraySource& arrays);
   void split_stored(ArraySource& arrays, bool has_p_before);
 

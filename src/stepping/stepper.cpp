@@ -112,11 +112,20 @@ const SweepTotals& Stepper<Real>::predict(SweepPlan plan, const SplitFields<Real
                     next_->fluctuations});
   amendment_ = projection.amendment;
   if (amendment_ != nullptr)
-    amendment_->amend({next_->fluctuations, phi, projection.step, next_time_, tables_, delivered_});
+    amendment_->amend({next_->fluctuations,
+                       phi,
+                       projection.step,
+                       next_time_,
+                       tables_,
+                       delivered_,
+                       {p, p_before},
+                       projection.guess});
 
   // Extrapolation would let the arbitrary constant in p grow without bound.
   const PressureGuess guess = projection.guess;
-  totals_.start(tables_, signal, guess.newer * *p.first + guess.older * *p_before.first);
+  const double corner = guess.newer * *p.first + guess.older * *p_before.first;
+  totals_.start(tables_, signal,
+                amendment_ != nullptr && amendment_->keeps_constant() ? 0 : corner);
   {
     const Profile::Phase phase(block_.team.profile, "pressure");
     of_phi_ = solver_->solve(delivered_.divergence);

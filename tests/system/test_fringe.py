@@ -158,8 +158,6 @@ def test_plan_counts_the_precursor(case):
         assert 1.8 < precursor / plain < 2.2 and 1 <= mean / plain < 1.2, name
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/a-branch-is-kicked-in-the-fringe.md")
 def test_a_branch_goes_on_as_its_parent_while_the_fringe_works_hard(case, tmp_path):
     def u_after(name, steps, **start):
         file = case(grid={"size": [2.0, 1.0, 1.0], "cells": [16, 12, 16], "stretch": 0.0},

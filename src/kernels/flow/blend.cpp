@@ -19,22 +19,29 @@ HWY_INLINE T* first_of(const BasicView<T>& view, Index j, Index row, Index cell)
 // One field along one row.
 template <class Real>
 struct BlendedLine {
-  HWY_INLINE BlendedLine(const Blended<Real>& field, Index j, Index row, Index cell)
+  HWY_INLINE BlendedLine(const Blended<Real>& field, const Push<Real>& push, Index j, Index row,
+                         Index cell)
       : own(first_of(field.own, j, row, cell)),
         target(first_of(field.target, j, row, cell)),
         along_x(field.shares.along_x + cell),
         along_z(field.shares.along_z[row]),
-        offset(static_cast<Real>(field.offset)) {}
+        offset(static_cast<Real>(field.offset)),
+        weight(static_cast<Real>(push.weight)),
+        behind(weight != 0 ? push.behind + row * push.stride + cell : nullptr),
+        ahead(weight != 0 ? push.ahead + row * push.stride + cell : nullptr) {}
 
   HWY_INLINE Vector<Real> change(Index i) const {
     const Spread<Real> all;
     const Vector<Real> share = multiply_add(load(along_x + i), all(1 - along_z), all(along_z));
-    return share * (load(target + i) - load(own + i) + all(offset));
+    const Vector<Real> gap = load(target + i) - load(own + i) + all(offset);
+    if (ahead == nullptr) return share * gap;
+    return share * multiply_add(all(weight), load(ahead + i) - load(behind + i), gap);
   }
 
   Real* own;
   const Real *target, *along_x;
-  Real along_z, offset;
+  Real along_z, offset, weight;
+  const Real *behind, *ahead;
 };
 
 template <class V>
@@ -48,7 +55,7 @@ HWY_FLATTEN BlendGains<Real> blend_cells(const Blended<Real>& field, const Blend
   LineSum<Real> squares;
   Overwriter<Real> writer;
   for (Index row = part.rows.begin; row < part.rows.end; ++row) {
-    const BlendedLine<Real> line(field, part.j, row, part.cells.begin);
+    const BlendedLine<Real> line(field, field.push, part.j, row, part.cells.begin);
     along_line<Real>(part.cells.size(), [&](Index i, auto inside) HWY_ATTR {
       const Vector<Real> old = load(line.own + i);
       const Vector<Real> value = changed_by(inside(line.change(i)), old);
@@ -73,11 +80,11 @@ HWY_FLATTEN BlendedDivergence<Real> add_divergence_of_blend(std::span<const Blen
   Vector<Real> largest = all(0);
   Overwriter<Real> writer;
   for (Index row = part.rows.begin; row < part.rows.end; ++row) {
-    const BlendedLine<Real> u(velocity[kU], j, row, first);
-    const BlendedLine<Real> below(velocity[kV], j, row, first);
-    const BlendedLine<Real> above(velocity[kV], j + 1, row, first);
-    const BlendedLine<Real> behind(velocity[kW], j, row, first);
-    const BlendedLine<Real> ahead(velocity[kW], j, row + 1, first);
+    const BlendedLine<Real> u(velocity[kU], velocity[kU].push, j, row, first);
+    const BlendedLine<Real> below(velocity[kV], velocity[kV].push, j, row, first);
+    const BlendedLine<Real> above(velocity[kV], velocity[kV].push_above, j + 1, row, first);
+    const BlendedLine<Real> behind(velocity[kW], velocity[kW].push, j, row, first);
+    const BlendedLine<Real> ahead(velocity[kW], velocity[kW].push, j, row + 1, first);
     Real* const to = first_of(divergence, j, row, first);
     along_line<Real>(part.cells.size(), [&](Index i, auto inside) HWY_ATTR {
       const Vector<Real> across_y =

@@ -1,6 +1,6 @@
 // Moves a predicted field a part of the way towards another, in place:
 //
-//   own += share (target - own + offset),      share = along_x + along_z (1 - along_x).
+//   own += share (target - own + offset + push),      share = along_x + along_z (1 - along_x).
 //
 // A cell whose change is 0 keeps its bits. Whole vectors are read, and written back, past the ends
 // of the lines.
@@ -17,12 +17,22 @@ struct Shares {
   const Real* along_z = nullptr;
 };
 
+// In one plane, `weight` times the rise of a pressure across the field's faces. Both planes begin
+// at the block's first cell. A scalar has none.
+template <class Real>
+struct Push {
+  const Real *behind = nullptr, *ahead = nullptr;
+  Index stride = 0;  // of their rows
+  double weight = 0;
+};
+
 template <class Real>
 struct Blended {
   BasicView<Real> own;
   BasicView<const Real> target;
   double offset = 0;  // between their planes' means
   Shares<Real> shares;
+  Push<Real> push, push_above;  // only the divergence reads the second, and only of v
 };
 
 // A part of plane j, counted from the block's first cell.

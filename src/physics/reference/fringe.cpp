@@ -8,7 +8,8 @@
 
 namespace millrace::inline physics::reference {
 
-void blend_in(const WholeGrid& whole, const ReferenceInflow& inflow, double h, Level& now) {
+void blend_in(const WholeGrid& whole, const ReferenceInflow& inflow, double h,
+              const WholeField& guess, std::span<const double> weight, Level& now) {
   const Case& settings = whole.settings;
   const Grid& grid = whole.grid;
   const std::vector<double> u = whole.plane_means(inflow.before[kU]),
@@ -30,7 +31,12 @@ void blend_in(const WholeGrid& whole, const ReferenceInflow& inflow, double h, L
                        first_x_at(settings, now.time);
       const double z = (static_cast<double>(cell[kW]) + (c == kW ? 0 : 0.5)) * grid.dz();
       const double left = std::exp(-h * (rate(fringe.x, x, grid.lx) + rate(fringe.z, z, grid.lz)));
-      return std::lerp(whole.at(inflow.predicted[c], cell), whole.at(now, c, cell), left);
+      const auto push_of = [&](const WholeField& p) {
+        if (c >= kComponents || p.empty()) return 0.0;
+        return -h * (c == kV ? 1 : weight[cell[kV]]) * whole.grad(p, c, cell);
+      };
+      const double target = whole.at(inflow.predicted[c], cell) - push_of(inflow.guess);
+      return std::lerp(target + push_of(guess), whole.at(now, c, cell), left);
     });
 }
 

@@ -8,12 +8,14 @@ namespace millrace::inline physics {
 // The inflow's fields in one step: at its start, after its stages, and at its end.
 struct ReferenceInflow {
   std::vector<WholeField> before, predicted, after;
+  WholeField guess;  // of its pressure over the step; empty if it has none
 };
 
 namespace reference {
 
-// After the stages of a step of size h.
-void blend_in(const WholeGrid& whole, const ReferenceInflow& inflow, double h, Level& now);
+// After the stages of a step of size h, which took that guess of the pressure. `weight` is W(y).
+void blend_in(const WholeGrid& whole, const ReferenceInflow& inflow, double h,
+              const WholeField& guess, std::span<const double> weight, Level& now);
 
 // The flow rate that component c must gain. There is none along an axis that has no fringe.
 std::optional<double> shortfall_of(const WholeGrid& whole, const ReferenceInflow& inflow,

@@ -111,6 +111,7 @@ Arrays after_reference_step_with_fringe(const Case& settings, Outcome& start, do
     inflow.before = fields_of(precursor);
     take_reference_steps(ambient, precursor, {size}, long_share(own));
     inflow.predicted = precursor.predicted;
+    inflow.guess = precursor.guess;
     inflow.after = fields_of(precursor);
   }
   ReferenceFlow flow = saved_flow(settings, start, "", numbers);

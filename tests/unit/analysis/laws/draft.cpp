@@ -35,6 +35,10 @@ void Draft::drive_by(const std::string& key, double value) {
   drive_ = value;
 }
 
+void Draft::limit_gradient(double most) {
+  if (drive_key_.ends_with("gradient")) drive_ = std::min(drive_, most);
+}
+
 void Draft::add_gust(double share) { gust_ = share; }
 
 std::string Draft::place(double x, double y, double z) const {

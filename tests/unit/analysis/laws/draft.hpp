@@ -38,6 +38,7 @@ class Draft {
   }
   // In place of the flow rate.
   void drive_by(const std::string& key, double value);
+  void limit_gradient(double most);
   // Raises the drive by that share, in a table that changes after the branch.
   void add_gust(double share);
 
