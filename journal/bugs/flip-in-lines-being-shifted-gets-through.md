@@ -23,3 +23,6 @@ With an average that keeps x and z, the first flip that got through lay there.
 leave. Each batch is summed just after its transform, for the messages back, and again as it is unpacked, for the lines' last use.
 `SummedRows` zeroes, fills and sums the two larger arrays a row at a time, and compares after their last use.
 `small.toml` now has an average that keeps x. `LineShifter.AFlip...` and `SummedRows.AFlip...` strike each place.
+
+That was not enough: 2 of 262 flips then got through in messages of 10 MB, between their copying and the mesh's checksum. So an average's messages
+now carry their sum from end to end (`SummedRound`), which also takes the place of two checksums.

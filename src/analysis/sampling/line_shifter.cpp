@@ -132,13 +132,13 @@ void LineShifter::shift(const BasicView<Real>& lines, BitSum<Real> written) {
   };
   const auto allocate = [&](const auto& bundles_for) {
     for (Index member = 0; member < exchange_.size(); ++member)
-      messages_[member] = team_.mesh.allocate(bundles_for(member) * kBundleBytes);
+      messages_[member] = team_.mesh.allocate(bundles_for(member) * kBundleBytes + kBytesOfSum);
   };
   const auto send = [&] {
     send_to_each(exchange_, [&](Index member) {
-      const std::span<const std::uint8_t> bytes = messages_[member].bytes();
-      made -= bit_sum(reinterpret_cast<const Real*>(bytes.data()), bytes.size() / sizeof(Real));
-      return std::move(messages_[member]);
+      const BitSum<Real> sum = bit_sum(values_in<Real>(messages_[member]));
+      made -= sum;
+      return with_sum(std::move(messages_[member]), sum);
     });
     require_same_sum(made, 0, kWaitingSample);
   };
@@ -147,14 +147,14 @@ void LineShifter::shift(const BasicView<Real>& lines, BitSum<Real> written) {
   move_batches(messages_, false);
   send();
   allocate([&](Index member) { return own * (width_of(member) + 1); });
-  received_.receive(exchange_);
+  received_.receive<Real>(exchange_);
   team_.threads.for_each(
       own, [&](Index batch, int thread) { made += shift_batch(batch, work_of(thread)); });
-  received_.release();
+  received_.release<Real>();
   send();
-  received_.receive(exchange_);
+  received_.receive<Real>(exchange_);
   move_batches(received_, true);
-  received_.release();
+  received_.release<Real>();
   shifted_ = lines.box.z.size();
   of_shifted_ = made;
 }

@@ -4,7 +4,7 @@
 #include <tuple>
 #include <vector>
 
-#include "analysis/sampling/whole_round.hpp"
+#include "analysis/sampling/summed_round.hpp"
 #include "base/bit_sum.hpp"
 #include "case/case.hpp"
 #include "grid/view.hpp"
@@ -47,7 +47,7 @@ class LineShifter {
   AllToAll exchange_;
 
   // These are valid only within a sample.
-  WholeRound received_;
+  SummedRound received_;
   std::vector<Message> messages_;  // for each member
   std::vector<InPlane> turns_;     // the complex factor of each mode, by its place
   std::uint64_t of_turns_ = 0;     // their checksum

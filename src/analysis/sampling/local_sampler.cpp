@@ -224,14 +224,11 @@ void LocalSampler::take_sums(Buffer& sums, Index cells, double* columns) const {
 
 // A message runs over the heights, the rows, and the sender's columns.
 void LocalSampler::send_along_x() {
-  const ConstView cells = cells_.view();
   send_to_each(along_x_, [&](Index member) {
     const Box wanted =
-        at_heights(lines_of(team_.layout.rank(member, team_.z_place())), cells.box.y);
+        at_heights(lines_of(team_.layout.rank(member, team_.z_place())), cells_.view().box.y);
     const bool has_any = !wanted.empty() && wanted.x.contains(columns_at(team_.x_place()).begin);
-    return team_.mesh.copy_of(has_any ? std::span(cells.line(wanted.y.begin, wanted.z.begin),
-                                                  wanted.y.size() * cells.stride_y)
-                                      : std::span<const double>());
+    return cells_.message_of(has_any ? wanted.y : Range{}, team_.mesh);
   });
   release(cells_);
 }
@@ -243,12 +240,12 @@ void LocalSampler::release(SummedRows& rows) {
 
 void LocalSampler::receive_along_x() {
   const Box box = lines_.view().box;
-  received_.receive(along_x_);
+  received_.receive<double>(along_x_);
   team_.threads.for_each(box.y.size(), [&](Index n, int) {
     for (Index row = 0; row < box.z.size(); ++row)
       lines_.write(box.y.begin + n, box.z.begin + row, [&](double* line) {
         for (Index member = 0; member < along_x_.size(); ++member) {
-          const std::span<const double> message = received_[member].doubles();
+          const std::span<const double> message = values_in<double>(received_[member]);
           if (message.empty()) continue;
           const Range columns = columns_at(member);
           const Index in_row = columns.size() * values_;
@@ -257,7 +254,7 @@ void LocalSampler::receive_along_x() {
         }
       });
   });
-  received_.release();
+  received_.release<double>();
 }
 
 // Leaves the whole sums in the lines at this rank's kept heights.
@@ -267,21 +264,17 @@ void LocalSampler::sum_along_z() {
     const Rank rank = team_.layout.rank(team_.x_place(), member);
     return shape_.places_of(team_.layout, rank).y.intersect(lines.box.y);
   };
-  send_to_each(along_z_, [&](Index member) {
-    const Range heights = heights_of(member);
-    return team_.mesh.copy_of(
-        heights.empty() ? std::span<const double>()
-                        : std::span(lines.line(heights.begin, 0), heights.size() * lines.stride_y));
-  });
+  send_to_each(along_z_,
+               [&](Index member) { return lines_.message_of(heights_of(member), team_.mesh); });
   release(lines_);
-  received_.receive(along_z_);
+  received_.receive<double>(along_z_);
   const Range own = heights_of(along_z_.place());
   for (Index n = 0; n < own.size(); ++n)
     lines_.write(own.begin + n, 0, [&](double* line) {
-      for (const Message& message : received_.messages())
-        add_scaled(line, 1, &message.doubles()[n * lines.stride_y], lines.stride_y);
+      for (Index member = 0; member < along_z_.size(); ++member)
+        add_scaled(line, 1, &received_[member].doubles()[n * lines.stride_y], lines.stride_y);
     });
-  received_.release();
+  received_.release<double>();
 }
 
 // A flip from before stays a difference between `bits_` and the values' sum, whatever is added.

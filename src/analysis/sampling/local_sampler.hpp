@@ -77,7 +77,7 @@ class LocalSampler {
 
   AllToAll along_x_, along_z_;
   std::optional<LineShifter> shifter_;
-  WholeRound received_;
+  SummedRound received_;
   // These are valid only within `add`.
   SummedRows cells_, lines_;
   std::vector<Buffer> of_line_;  // for each thread

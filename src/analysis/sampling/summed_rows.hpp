@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "analysis/sampling/whole_round.hpp"
+#include "analysis/sampling/summed_round.hpp"
 #include "grid/view_sums.hpp"
 
 namespace millrace::inline analysis {
@@ -26,6 +26,18 @@ class SummedRows {
     std::ranges::fill(row, 0.0);
     add(row.data());
     sums_[j - view_.box.y.begin] += bit_sum(row);
+  }
+  // Of the rows at those heights, of which there may be none.
+  Message message_of(Range heights, Mesh& mesh) const {
+    Message message =
+        mesh.allocate(heights.size() * view_.stride_y * Index{sizeof(double)} + kBytesOfSum);
+    BitSum<double> sum = 0;
+    double* to = message.doubles().data();
+    for (Index j = heights.begin; j < heights.end; ++j) {
+      to = std::copy_n(view_.line(j, view_.box.z.begin), view_.stride_y, to);
+      sum += sums_[j - view_.box.y.begin];
+    }
+    return with_sum(std::move(message), sum);
   }
   // After the last use of a height's rows, which may then be written again. Throws WrongBits.
   void release(Index j) {

@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <sys/mman.h>
 
 #include <csignal>
@@ -131,6 +132,32 @@ TEST(SummedRows, AFlipCountsOnlyBetweenARowsWritingAndItsRelease) {
   const FlippedBit late(rows.view()(5, 1, 4));
   EXPECT_NO_THROW(rows.release(4));
   EXPECT_THROW(rows.release(5), WrongBits);
+}
+
+// The flip comes before the mesh takes its own checksum. Only a rank's own message accuses it.
+TEST(SummedRound, AFlipBetweenAMessagesWritingAndItsSendingIsFound) {
+  const auto send_rows = [](std::optional<Index> struck) {
+    const Grid grid = small_channel("").grid;
+    run_in_process(Layout::even(grid, 2, 1, PressureMethod::surface, Scheme::rk3), 1,
+                   [&](Team& team) {
+                     AllToAll exchange(team, team.layout.along_x(team.rank()), 1000);
+                     SummedRows rows;
+                     rows.reshape({{0, 1}, {0, 1}, {0, 9}}, 1);
+                     rows.write(0, 0, [](double* row) { row[2] = 7; });
+                     send_to_each(exchange, [&](Index member) {
+                       Message message = rows.message_of({0, 1}, team.mesh);
+                       if (team.rank() == Rank(0) && member == struck) message.bytes()[20] ^= 1;
+                       return message;
+                     });
+                     SummedRound round;
+                     round.receive<double>(exchange);
+                     round.release<double>();
+                   });
+  };
+  EXPECT_NO_THROW(send_rows(std::nullopt));
+  EXPECT_THROW(send_rows(0), WrongBits);
+  EXPECT_THAT([&] { send_rows(1); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("between two ranks")));
 }
 
 // Its first message is struck while the second is awaited.
