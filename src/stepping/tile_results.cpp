@@ -3,16 +3,10 @@
 namespace millrace::inline stepping {
 
 template <class Real>
-bool TileResults<Real>::measures_bends(int stage, Index j, const Carried<Real>& own) const {
-  return own.weights[stage].task.is_second() &&
-         (own.scalar != nullptr || sheets_.tables.measures_bends(j));
-}
-
-template <class Real>
 void TileResults<Real>::after_advance(int stage, Index j, bool waits) {
   if (stage == 0) measure(j);
   for (Carried<Real>& own : sheets_.carried) {
-    if (!waits || !measures_bends(stage, j, own)) continue;
+    if (!waits || !sheets_.measures_bends(stage, j, own)) continue;
     const Patch rows = sheets_.own;
     own.older_of(stage).pin(j, rows);
     if (stage + 1 == sheets_.stages()) own.level(stage).pin(j, rows);
@@ -23,7 +17,7 @@ template <class Real>
 void TileResults<Real>::once_final(int stage, Index j) {
   SweepTables& tables = sheets_.tables;
   for (Carried<Real>& own : sheets_.carried) {
-    if (!measures_bends(stage, j, own)) continue;
+    if (!sheets_.measures_bends(stage, j, own)) continue;
     const Patch rows = sheets_.own;
     const Stage& second = own.weights[stage].stages[j];
     const BendSheets<Real> bends{own.older_of(stage)[j], own.level(stage)[j],

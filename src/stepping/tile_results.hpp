@@ -21,7 +21,6 @@ class TileResults {
  private:
   void measure(Index j);
   void measure_work(Index j);
-  bool measures_bends(int stage, Index j, const Carried<Real>& own) const;
 
   TileSheets<Real>& sheets_;
   SweepCheck<Real>& check_;

@@ -74,10 +74,13 @@ Box TileSheets<Real>::retired_of(int level) const {
 }
 
 template <class Real>
-void TileSheets<Real>::release_after(int stage, Index j) {
+void TileSheets<Real>::release_after(int stage, Index j, bool system_goes_on) {
+  // Only a stage's input, its system and the measures look at the plane below.
+  const bool only_delivers = stage == stages() && stage > 0;
   for (Carried<Real>& field : carried) {
-    if (stage + 1 >= stages()) field.level(stage).release_below(j);
-    if (stage < stages() && stage > first_level()) field.level(stage - 1).release_below(j);
+    if (stage + 1 >= stages()) field.level(stage).release_below(only_delivers ? j + 1 : j);
+    if (stage < stages() && stage > first_level())
+      field.level(stage - 1).release_below(system_goes_on ? j : j + 1);
   }
   if (stage < stages()) guesses[stage].release_below(j);
 }

@@ -52,7 +52,8 @@ class TileSheets {
 
   void begin_tile(const SweepFields<Real>& of_sweep, const Tile& given);
   // Releases what is no longer needed once a stage has been through plane j, or the delivery has.
-  void release_after(int stage, Index j);
+  // A sheet goes as soon as it has been read, so that the next one that is written is in the cache.
+  void release_after(int stage, Index j, bool system_goes_on = false);
   void end_tile();
 
   int stages() const { return static_cast<int>(tables.plan.stages.size()); }
@@ -68,6 +69,10 @@ class TileSheets {
   Patch patch_of_pressure(int level) const {
     const Patch written = patch(level);
     return written.with_rows({written.rows.begin - 1, written.rows.end});
+  }
+  bool measures_bends(int stage, Index j, const Carried<Real>& own) const {
+    return own.weights[stage].task.is_second() &&
+           (own.scalar != nullptr || tables.measures_bends(j));
   }
   Carried<Real>& velocity() { return carried.front(); }
   std::span<Carried<Real>> scalars() { return std::span(carried).subspan(1); }

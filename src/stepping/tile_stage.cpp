@@ -33,6 +33,12 @@ void TileStage<Real>::begin_tile() {
 template <class Real>
 Range TileStage<Real>::advance(Index j) {
   const SweepTables& tables = sheets_.tables;
+  // v is carried by the mean of two faces, so a fast face joins the three planes around it.
+  const RoomWeights room = tables.room(number_, j);
+  const bool fast = search(j, room);
+  const bool joined = std::exchange(was_fast_, fast) || fast || tables.joins(j + 1);
+  is_implicit_ = joined || system_begin_ < j || tables.joins(j) || ground_.reaches(j);
+
   advance_velocity(j);
   for (Carried<Real>& scalar : sheets_.scalars()) advance_scalar(scalar, j);
   if (tables.equations.has_forces && !tables.forces[number_][j].empty()) add_terms(j);
@@ -45,12 +51,6 @@ Range TileStage<Real>::advance(Index j) {
   }
   for (const Wall& wall : tables.equations.walls)
     if (wall.inside == j) fill_ghosts(wall, true);
-
-  // v is carried by the mean of two faces, so a fast face joins the three planes around it.
-  const RoomWeights room = tables.room(number_, j);
-  const bool fast = search(j, room);
-  const bool joined = std::exchange(was_fast_, fast) || fast || tables.joins(j + 1);
-  is_implicit_ = joined || system_begin_ < j || tables.joins(j) || ground_.reaches(j);
   if (is_implicit_) eliminate(j, room);
   if (joined && j + 1 < sheets_.ny) return {};
   return {std::exchange(system_begin_, j + 1), j + 1};
@@ -62,6 +62,15 @@ void TileStage<Real>::finish(Range system, Index j) {
     solves_[n].substitute(system_of(sheets_.carried[n], system), j);
   for (const Wall& wall : sheets_.tables.equations.walls)
     if (wall.inside == j) fill_ghosts(wall, false);
+}
+
+// The pool hands out the sheet that it got last. So where only the kernel still reads `older`, the
+// result takes its place, and needs no cache lines of its own.
+template <class Real>
+Sheet<Real> TileStage<Real>::take_next(Carried<Real>& own, Index j) {
+  if (number_ > sheets_.first_level() && !is_implicit_ && !sheets_.measures_bends(number_, j, own))
+    own.level(number_ - 1).release_below(j + 1);
+  return own.level(number_ + 1).take(j);
 }
 
 // It relaxes its pressure by -relaxation / dt times the divergence, over the Laplacian's diagonal.
@@ -77,7 +86,7 @@ void TileStage<Real>::advance_velocity(Index j) {
   const MomentumSheets<Real> sheets{velocity.level(number_).around(j),
                                     older_in(velocity, number_, j),
                                     {guesses[std::max<Index>(j - 1, 0)], guesses[j]},
-                                    velocity.level(number_ + 1).take(j),
+                                    take_next(velocity, j),
                                     number_ + 1 == kMostStages,
                                     relaxation};
   if (task.relaxes())
@@ -93,7 +102,7 @@ template <class Real>
 void TileStage<Real>::advance_scalar(Carried<Real>& scalar, Index j) {
   const ScalarSheets<Real> sheets{sheets_.velocity().level(number_).around(j),
                                   scalar.level(number_).around(j), older_in(scalar, number_, j),
-                                  scalar.level(number_ + 1).take(j), number_ + 1 == kMostStages};
+                                  take_next(scalar, j), number_ + 1 == kMostStages};
   const MomentumWeights& own = scalar.weights[number_].momentum[j];
   kernels::advance_scalar(sheets, own, patch_, sheets_.ledger, sheets_.fetcher);
   if (weights().task.drifts())
@@ -160,8 +169,9 @@ void TileStage<Real>::eliminate(Index j, const RoomWeights& room) {
     Carried<Real>& own = sheets_.carried[n];
     ImplicitSystem<Real> system = system_of(own, {system_begin_, j + 1});
     if (own.scalar == nullptr) system.diagonals = ground_.diagonals(j);
-    solves_[n].eliminate(system, {excess_, own.level(number_).around(j),
-                                  own.older_of(number_).around(j), carrier, room});
+    Stencil<Real> older = own.older_of(number_).around(j);
+    if (j > 0 && j == system_begin_) older.below = older.here;  // which has no excess to act on
+    solves_[n].eliminate(system, {excess_, own.level(number_).around(j), older, carrier, room});
   }
 }
 

@@ -24,6 +24,7 @@ class TileStage {
  private:
   const StageWeights& weights() const { return sheets_.tables.weights[number_]; }
 
+  Sheet<Real> take_next(Carried<Real>& own, Index j);
   void advance_velocity(Index j);
   void advance_scalar(Carried<Real>& scalar, Index j);
   void add_terms(Index j);
@@ -42,7 +43,7 @@ class TileStage {
 
   Patch patch_;                          // of its result
   Index system_begin_ = 0;               // the lowest plane that is not final
-  bool is_implicit_ = false;             // whether the last plane was eliminated
+  bool is_implicit_ = false;             // whether the last plane is eliminated
   bool was_fast_ = false;                // the face below the next plane
   std::array<ByRow<RowFlags>, 3> fast_;  // of the last faces, by j modulo 3
   ByRow<RowFlags> excess_;
