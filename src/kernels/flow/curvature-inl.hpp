@@ -13,30 +13,49 @@
 HWY_BEFORE_NAMESPACE();
 namespace millrace::inline kernels::HWY_NAMESPACE::flow {
 
-// `p` is a vector of cells, between those one cell behind and one cell ahead in x. The next two are
-// p_before behind and ahead.
+// The part of the curvature that comes from a cell's neighbours in x.
 template <class Real>
-HWY_INLINE Vector<Real> curvature_of(const Triple<Real>& p, Vector<Real> before_behind,
-                                     Vector<Real> before_ahead, const CurvatureWeights& weights) {
-  const Spread<Real> all;
-  const Vector<Real> change = (p[2] - before_ahead) - (p[0] - before_behind);
-  return multiply_add(all(weights.of_change), change,
-                      all(weights.of_p) * multiply_add(all(-2), p[1], p[0] + p[2]));
-}
+class CurvatureAround {
+ public:
+  HWY_INLINE explicit CurvatureAround(const CurvatureWeights& weights)
+      : behind_(all(weights.of_p - weights.of_change)),
+        ahead_(all(weights.of_p + weights.of_change)),
+        of_fall_(all(weights.of_change)) {}
 
-// Without the curvature's part.
-template <class Real>
-HWY_INLINE Vector<Real> guess_of(const PressureGuess& guess, Vector<Real> p,
-                                 Vector<Real> p_before) {
-  const Spread<Real> all;
-  return multiply_add(all(guess.older), p_before, all(guess.newer) * p);
-}
+  // `fall` is p_before behind, less p_before ahead.
+  HWY_INLINE Vector<Real> operator()(const Real* p, Vector<Real> fall) const {
+    return multiply_add(of_fall_, fall, multiply_add(ahead_, load(p + 1), behind_ * load(p - 1)));
+  }
 
+ private:
+  static constexpr Spread<Real> all{};
+
+  Vector<Real> behind_, ahead_, of_fall_;
+};
+
+// A PressureGuess for every lane. The cell's own part of the curvature is in the weight of p.
 template <class Real>
-HWY_INLINE Vector<Real> guess_of(const PressureGuess& guess, Vector<Real> p, Vector<Real> p_before,
-                                 Vector<Real> curvature) {
-  return multiply_add(Spread<Real>()(guess.curved), curvature, guess_of<Real>(guess, p, p_before));
-}
+class Guess {
+ public:
+  HWY_INLINE Guess(const PressureGuess& guess, const CurvatureWeights& weights)
+      : newer_(all(guess.newer - 2 * guess.curved * weights.of_p)),
+        older_(all(guess.older)),
+        curved_(all(guess.curved)) {}
+
+  // Where the curvature has no weight.
+  HWY_INLINE Vector<Real> operator()(Vector<Real> p, Vector<Real> p_before) const {
+    return multiply_add(older_, p_before, newer_ * p);
+  }
+  HWY_INLINE Vector<Real> operator()(Vector<Real> p, Vector<Real> p_before,
+                                     Vector<Real> around) const {
+    return multiply_add(curved_, around, (*this)(p, p_before));
+  }
+
+ private:
+  static constexpr Spread<Real> all{};
+
+  Vector<Real> newer_, older_, curved_;
+};
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE::flow
 HWY_AFTER_NAMESPACE();

@@ -13,6 +13,10 @@ namespace millrace::inline kernels::HWY_NAMESPACE {
 
 using namespace flow;
 
+// Of an `inside` of along_cache_lines: whether it keeps every cell.
+template <class Inside>
+constexpr bool kIsWhole = std::is_empty_v<Inside>;
+
 // The CellSurvey of one group of rows. Speeds are in units of 1 / (2 dx), and the divergence in
 // those of 1 / dx.
 template <class Real>
@@ -43,13 +47,12 @@ class Survey {
     largest_lag_ = largest_speed_ = largest_divergence_ = hn::Zero(LanesOf<Real>());
   }
 
-  // Calls put(component, value) for the velocity, and returns the scaled divergence.
-  template <class Inside, class Put>
-  HWY_INLINE Vector<Real> add(const Cursor<Real>& cells, Inside inside, const Put& put) {
+  // Returns the scaled divergence.
+  template <class Inside>
+  HWY_INLINE Vector<Real> add(const Cursor<Real>& cells, Inside inside) {
     Vector<Real> convergence;
     const auto both_faces = [&](int c) HWY_ATTR {
       const Vector<Real> near = held(cells.at(c)), far = cells.at(c, along(c));
-      put(c, inside(near));
       if (c != kV) (c == kU ? u_ : w_sum_).add(inside(near));
       convergence =
           held(c == kU ? near - far
@@ -120,25 +123,31 @@ HWY_FLATTEN DeliveredBits<Real> deliver_plane(const Stencil<Real>& velocity, Hor
         return hn::IfThenElseZero(hn::FirstN(LanesOf<Real>(), std::max<Index>(faces - i, 0)),
                                   load(u + i));
       };
-      Index i = 0;
-      along_own_cells(
-          planes, own, row, [&](const Cursor<Real>& cells, auto inside) MILLRACE_INLINED {
-            constexpr bool kIsFull = std::is_empty_v<decltype(inside)>;
-            const Vector<Real> divergence =
-                survey.add(cells, inside, [&](int c, Vector<Real> value) HWY_ATTR {
-                  of_cells.add(value);
-                  stream(kIsFull || c != kU ? value : end_of_u(i), to[c] + i);
-                });
-            of_divergence.add(inside(divergence));
-            if constexpr (kIsFull)
-              stream(divergence, to_divergence + i);
-            else
-              hn::BlendedStore(divergence,
-                               hn::FirstN(LanesOf<Real>(), std::max<Index>(count - i, 0)),
-                               LanesOf<Real>(), to_divergence + i);
-            i += kLanes<Real>;
+      Cursor<Real> cells(planes, own.around(row), 0);
+      // A cache line's stores follow each other, since one that is half written holds a buffer.
+      along_cache_lines<Real>(count, [&](Index first, const auto& each) MILLRACE_INLINED {
+#pragma GCC unroll 3
+        for (int c = 0; c < kComponents; ++c) {
+          each([&](Index i, auto inside) MILLRACE_INLINED {
+            const Vector<Real> value = held(inside(load(cells.place(c) + (i - first))));
+            of_cells.add(value);
+            stream(kIsWhole<decltype(inside)> || c != kU ? value : end_of_u(i), to[c] + i);
           });
-      for (; i < round_up(faces, kVectorValues<Real>); i += kLanes<Real>)
+        }
+        each([&](Index i, auto inside) MILLRACE_INLINED {
+          const Vector<Real> divergence = survey.add(cells, inside);
+          of_divergence.add(inside(divergence));
+          if constexpr (kIsWhole<decltype(inside)>)
+            stream(divergence, to_divergence + i);
+          else
+            hn::BlendedStore(divergence, hn::FirstN(LanesOf<Real>(), std::max<Index>(count - i, 0)),
+                             LanesOf<Real>(), to_divergence + i);
+          cells.skip();
+        });
+        cells.hold();
+      });
+      for (Index i = round_up(count, kVectorValues<Real>); i < round_up(faces, kVectorValues<Real>);
+           i += kLanes<Real>)
         stream(end_of_u(i), to[kU] + i);
       if (delivery.ends_x) of_far_faces += bits_of(u[count]);
     }
@@ -152,9 +161,7 @@ HWY_FLATTEN DeliveredBits<Real> deliver_plane(const Stencil<Real>& velocity, Hor
     stream(w, line(delivery.velocity[kW], own.rows.end) + i);
   });
   ledger.enter(-of_cells.total());
-  Writer<Real> writer(ledger);
-  for (Index row = own.rows.begin; row < own.rows.end; ++row)
-    writer.retire_margins(planes.here + own.place(row), kComponents, own);
+  Writer<Real>(ledger).retire_margins(planes.here, kComponents, own);
   return {of_cells.total() + of_far_faces + of_far_row.total(), of_divergence.total()};
 }
 

@@ -221,11 +221,6 @@ HWY_INLINE void fetch_ahead(const Real* of, Pointer... more) {
   fetch(of + kFetchedAhead<Real>);
   (fetch(more + kFetchedAhead<Real>), ...);
 }
-// Of the vector at place i.
-template <class Real>
-HWY_INLINE bool begins_cache_line(Index i) {
-  return kLanes<Real> == kVectorValues<Real> || i % kVectorValues<Real> == 0;
-}
 
 template <class Real>
 HWY_INLINE Triple<Real> per_cell_length(const Spacing& spacing, double scale = 1) {
@@ -233,18 +228,33 @@ HWY_INLINE Triple<Real> per_cell_length(const Spacing& spacing, double scale = 1
   return {all(scale * spacing.per_dx), all(scale * spacing.per_dy), all(scale * spacing.per_dz)};
 }
 
-// Calls body(i, inside) for each vector of a line of `count` cells, and a few more, so that each
-// partial sum of a LineSum gets as many. inside(value) has zero in place of the cells past the
-// line's end.
+// Calls body(first, each) for each cache line's worth of a line of `count` cells. each(f) then
+// calls f(i, inside) for each of its vectors, where inside(value) has zero in place of the cells
+// past the line's end.
+template <class Real, class Body>
+HWY_INLINE void along_cache_lines(Index count, const Body& body) {
+  Index first = 0;
+  for (; first + kVectorValues<Real> <= count; first += kVectorValues<Real>) {
+    body(first, [first](const auto& call) MILLRACE_INLINED {
+#pragma GCC unroll 2
+      for (Index n = 0; n < kVectorValues<Real>; n += kLanes<Real>)
+        call(first + n, [](Vector<Real> value) HWY_ATTR { return value; });
+    });
+  }
+  if (first == count) return;
+  body(first, [first, count](const auto& call) MILLRACE_INLINED {
+#pragma GCC unroll 1
+    for (Index i = first; i < first + kVectorValues<Real>; i += kLanes<Real>) {
+      const auto mask = hn::FirstN(LanesOf<Real>(), std::max<Index>(count - i, 0));
+      call(i, [mask](Vector<Real> value) HWY_ATTR { return hn::IfThenElseZero(mask, value); });
+    }
+  });
+}
+
+// Calls body(i, inside) for each of those vectors. So each partial sum of a LineSum gets as many.
 template <class Real, class Body>
 HWY_INLINE void along_line(Index count, const Body& body) {
-  Index i = 0;
-  for (; i + kLanes<Real> <= count; i += kLanes<Real>)
-    body(i, [](Vector<Real> value) HWY_ATTR { return value; });
-  for (; i < round_up(count, kVectorValues<Real>); i += kLanes<Real>) {
-    const auto mask = hn::FirstN(LanesOf<Real>(), std::max<Index>(count - i, 0));
-    body(i, [mask](Vector<Real> value) HWY_ATTR { return hn::IfThenElseZero(mask, value); });
-  }
+  along_cache_lines<Real>(count, [&](Index, const auto& each) MILLRACE_INLINED { each(body); });
 }
 
 }  // namespace millrace::inline kernels::HWY_NAMESPACE::flow

@@ -7,93 +7,136 @@
 #include <hwy/foreach_target.h>
 // foreach_target.h comes first.
 #include "kernels/flow/curvature-inl.hpp"
-#include "kernels/flow/gusts-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace millrace::inline kernels::HWY_NAMESPACE {
 
 using namespace flow;
 
+// Those of a Correction in one plane, for every lane.
+//
+// The gusts are found from the sum of the projected velocity on a cell's two faces. That on the far
+// face lacks its shift, which is taken off the bounds instead. Another thread may be writing the
+// plane above, so v there comes from continuity, in the units of u.
+template <class Real>
+struct CorrectionWeights {
+  struct Axis {
+    Vector<Real> gradient, shift;
+    Vector<Real> lowest, highest;  // of a sum that is calm
+    Vector<Real> gust;
+  };
+
+  HWY_INLINE CorrectionWeights(const Correction<Real>& c, const PlaneCorrection& plane,
+                               const Spacing& spacing)
+      : guess(c.guess, plane.curvature), curvature(plane.curvature) {
+    const Spread<Real> all;
+    const auto axis = [&](double gradient, double shift, double per_length) HWY_ATTR {
+      const double calm = 2 * c.gusts.calm / (c.step * per_length);
+      return Axis{all(c.step * gradient), all(shift), all(-calm - shift), all(calm - shift),
+                  all(c.gusts.share * c.step * per_length / 4)};
+    };
+    axes = {axis(plane.weight * spacing.per_dx, plane.shift.u, spacing.per_dx),
+            axis(spacing.per_gap, 0, spacing.per_dx),
+            axis(plane.weight * spacing.per_dz, plane.shift.w, spacing.per_dz)};
+    const double in_z = spacing.per_dz / spacing.per_dx;
+    of_v = all(2 * spacing.per_dy / spacing.per_dx);
+    of_w = all(in_z);
+    of_shifts = all(-plane.shift.u - in_z * plane.shift.w);
+    below = all(plane.below);
+    above = all(plane.above);
+    swept = all(plane.swept);
+    constant = all(c.constant);
+  }
+
+  std::array<Axis, kComponents> axes;
+  Vector<Real> of_v, of_w, of_shifts;  // in continuity
+  Vector<Real> below, above, swept, constant;
+  Guess<Real> guess;
+  CurvatureAround<Real> curvature;
+};
+
 // Without kLong, it leaves out the terms that only a long step has.
 template <class Real, bool kLong>
 HWY_FLATTEN CorrectionBits<Real> correct_lines(const Correction<Real>& correction, Index j,
                                                Range rows, const PlaneCorrection& plane,
                                                const Spacing& spacing) {
-  const Spread<Real> all;
   const Correction<Real> c = correction;
   const Box& box = c.phi.box;
-  const Horizontal shift = plane.shift;
-  const double weight = plane.weight, to_below = plane.below, to_above = plane.above;
-  const Vector<Real> in_x = all(c.step * weight * spacing.per_dx);
-  const Vector<Real> in_y = all(c.step * spacing.per_gap);
-  const Vector<Real> in_z = all(c.step * weight * spacing.per_dz);
-  const Vector<Real> swept = all(plane.swept);
-  const CurvatureWeights curvature_weights = plane.curvature;
-  const GustTerm<Real> gust_term(c.gusts, c.step, spacing);
+  const CorrectionWeights<Real> w(c, plane, spacing);
+  keep_in_memory<Real>(w);
   BitSum<Real> of_far_faces = 0, of_far_phi = 0;
-  Bits<Real> of_fields, of_phi, of_p, of_p_before;
-  Bits<Real> of_new_u, of_new_v, of_new_w, of_new_p;
+  Bits<Real> of_fields, of_phi, of_p, of_p_before, of_new_p;
+  Bits<Real> of_new[kComponents];
   for (Index k = rows.begin; k < rows.end; ++k) {
-    Real* u = c.velocity[kU].line(j, k);
-    Real* v = c.velocity[kV].line(j, k);
-    Real* w = c.velocity[kW].line(j, k);
-    const Real* phi = c.phi.line(j, k);
-    const Real* below = c.phi.line(std::max<Index>(j - 1, 0), k);  // v stays zero on the wall
-    const Real* above = j + 1 < box.y.end ? c.phi.line(j + 1, k) : phi;
-    const Real* behind = c.phi.line(j, k - 1);
-    const Real* ahead = c.phi.line(j, k + 1);
-    const Real* far_w = c.velocity[kW].line(j, k + 1);
-    of_far_faces += bits_of(u[box.x.size()]);
-    const Real* p = c.p.line(j, k);
-    Real* p_before = c.p_before.line(j, k);
+    const std::array near{c.velocity[kU].line(j, k), c.velocity[kV].line(j, k),
+                          c.velocity[kW].line(j, k)};
+    const std::array<const Real*, kComponents> far{near[kU] + 1, nullptr,
+                                                   c.velocity[kW].line(j, k + 1)};
+    const Real* const phi = c.phi.line(j, k);
+    // v stays zero on the wall.
+    const std::array behind{phi - 1, c.phi.line(std::max<Index>(j - 1, 0), k),
+                            c.phi.line(j, k - 1)};
+    const std::array ahead{phi + 1, j + 1 < box.y.end ? c.phi.line(j + 1, k) : phi,
+                           c.phi.line(j, k + 1)};
+    const Real* const p = c.p.line(j, k);
+    Real* const p_before = c.p_before.line(j, k);
+    of_far_faces += bits_of(near[kU][box.x.size()]);
     Vector<Real> before_behind = load(p_before - 1);  // each is read before it is overwritten
-    const auto fetch_inputs = [&](Index i) HWY_ATTR __attribute__((always_inline)) {
-      if (begins_cache_line<Real>(i))
-        fetch_ahead<Real>(u + i, v + i, far_w + i, above + i, p + i, p_before + i);
-    };
-    fetch_inputs(-kVectorValues<Real>);
-    along_line<Real>(box.x.size(), [&](Index i, auto inside) HWY_ATTR {
-      fetch_inputs(i);
-      const auto take = [&](const Real* line, Bits<Real>& bits) HWY_ATTR {
-        const Vector<Real> value = load(line + i);
+
+    const auto correct = [&](Index i, auto inside) MILLRACE_INLINED {
+      const auto take = [&](const Real* line, Bits<Real>& bits) MILLRACE_INLINED {
+        const Vector<Real> value = held(load(line + i));
         bits.add(inside(value));
         return value;
       };
-      const auto put = [&](Vector<Real> value, Real* line, Bits<Real>& bits) HWY_ATTR {
+      const auto put = [&](Vector<Real> value, Real* line, Bits<Real>& bits) MILLRACE_INLINED {
         bits.add(inside(value));
         store(value, line + i);
       };
       const Vector<Real> here = take(phi, of_phi);
-      const Triple<Real> before{load_shifted(phi + i, -1), load(below + i), load(behind + i)};
-      const Triple<Real> after{load(phi + i + 1), load(above + i), load(ahead + i)};
-      const Triple<Real> near{
-          take(u, of_fields) + multiply_add(in_x, before[kU] - here, all(shift.u)),
-          multiply_add(in_y, before[kV] - here, take(v, of_fields)),
-          take(w, of_fields) + multiply_add(in_z, before[kW] - here, all(shift.w))};
-      const Vector<Real> of_gusts =
-          gust_term(near,
-                    {load_shifted(u + i, 1) + multiply_add(in_x, here - after[kU], all(shift.u)),
-                     all(0), load(far_w + i) + multiply_add(in_z, here - after[kW], all(shift.w))},
-                    {after[kU] - before[kU], after[kV] - before[kV], after[kW] - before[kW]});
-      put(near[kU], u, of_new_u);
-      put(near[kV], v, of_new_v);
-      put(near[kW], w, of_new_w);
-      const Vector<Real> newer = take(p, of_p), older = take(p_before, of_p_before);
-      const Vector<Real> bend =
-          multiply_add(all(to_below), before[kV] - here, all(to_above) * (after[kV] - here));
-      Vector<Real> guess = guess_of<Real>(c.guess, newer, older);
-      Vector<Real> miss = here - bend + of_gusts;
-      if constexpr (kLong) {
-        const Vector<Real> curvature =
-            curvature_of<Real>({load_shifted(p + i, -1), newer, load_shifted(p + i, 1)},
-                               before_behind, load_shifted(p_before + i, 1), curvature_weights);
-        before_behind = load_shifted(p_before + i + kLanes<Real>, -1);
-        guess = guess_of<Real>(c.guess, newer, older, curvature);
-        miss = multiply_add(swept, after[kU] - before[kU], miss);
+      Vector<Real> miss = here + w.constant, of_faces = w.of_shifts;
+#pragma GCC unroll 3
+      for (int n = 0; n < kComponents; ++n) {
+        const int a = n == 0 ? kU : n == 1 ? kW : kV;
+        const auto& axis = w.axes[a];
+        const Vector<Real> rise = held(here - load(behind[a] + i));
+        const Vector<Real> fall = held(here - load(ahead[a] + i));
+        const Vector<Real> gradient = held(axis.gradient);
+        Vector<Real> own = take(near[a], of_fields), both;
+        if (a == kV) {
+          own = negated_multiply_add(gradient, rise, own);
+          both = multiply_add(w.of_v, own, of_faces);
+          miss = multiply_add(w.above, fall, multiply_add(w.below, rise, miss));
+        } else {
+          own += negated_multiply_add(gradient, rise, axis.shift);
+          const Vector<Real> next = multiply_add(gradient, fall, load(far[a] + i));
+          of_faces =
+              held(a == kU ? of_faces + (own - next) : multiply_add(w.of_w, own - next, of_faces));
+          both = own + next;
+        }
+        put(own, near[a], of_new[a]);
+        const Vector<Real> gust = both - hn::Min(hn::Max(both, axis.lowest), axis.highest);
+        miss = held(multiply_add(
+            kLong && a == kU ? multiply_add(axis.gust, gust, w.swept) : axis.gust * gust,
+            rise - fall, miss));
       }
-      const Vector<Real> pressure = guess + (miss + all(c.constant));
+      const Vector<Real> newer = take(p, of_p), older = take(p_before, of_p_before);
+      Vector<Real> guess = w.guess(newer, older);
+      if constexpr (kLong) {
+        guess = w.guess(newer, older, w.curvature(p + i, before_behind - load(p_before + i + 1)));
+        before_behind = load(p_before + i + kLanes<Real> - 1);
+      }
       // Past the line's end the old values stay, since the next line's ghosts may be there.
-      put(hn::Xor(older, inside(hn::Xor(older, pressure))), p_before, of_new_p);
+      put(hn::Xor(older, inside(hn::Xor(older, guess + miss))), p_before, of_new_p);
+    };
+    const auto fetch_inputs = [&](Index i) MILLRACE_INLINED {
+      fetch_ahead<Real>(near[kU] + i, near[kV] + i, far[kW] + i, ahead[kV] + i, p + i,
+                        p_before + i);
+    };
+    fetch_inputs(-kVectorValues<Real>);
+    along_cache_lines<Real>(box.x.size(), [&](Index first, const auto& each) MILLRACE_INLINED {
+      fetch_inputs(first);
+      each(correct);
     });
     of_far_phi += bits_of(phi[-1]) + bits_of(phi[box.x.size()]);
   }
@@ -104,7 +147,7 @@ HWY_FLATTEN CorrectionBits<Real> correct_lines(const Correction<Real>& correctio
   }
   return {{of_fields.total() + of_far_faces, of_phi.total() + of_far_phi, of_p.total(),
            of_p_before.total()},
-          {of_new_u.total(), of_new_v.total(), of_new_w.total()},
+          {of_new[kU].total(), of_new[kV].total(), of_new[kW].total()},
           of_new_p.total()};
 }
 

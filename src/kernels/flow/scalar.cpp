@@ -147,10 +147,10 @@ HWY_FLATTEN BitSum<Real> deliver_scalar(Sheet<Real> scalar, Patch own, const Bas
         bits.add(value);
         hn::Stream(value, LanesOf<Real>(), line + i);
       });
-      writer.retire_margins(from, 1, own);
     }
     groups[group] = {sum.total(), squares.total()};
   });
+  writer.retire_margins(scalar, 1, own);
   ledger.enter(-bits.total());
   return bits.total();
 }

@@ -41,18 +41,23 @@ class Writer {
   HWY_INLINE void retire(Vector<Real> value) {
     growth_ = held(hn::Sub(growth_, hn::BitCast(Words(), value)));
   }
-  // The rest of a whole row, for a kernel that has read the tile's own cells.
-  HWY_INLINE void retire_margins(const Real* line, int slots, const Patch& own) {
-    const auto retire_cells = [&](Range cells) HWY_ATTR {
+  // The rest of the whole rows, for a kernel that has read the tile's own cells.
+  HWY_INLINE void retire_margins(Sheet<Real> sheet, int slots, const Patch& own) {
+    const auto retire_cells = [&](Range rows, Range cells) MILLRACE_INLINED {
       for (Index i = cells.begin; i < cells.end; i += kLanes<Real>) {
         const auto inside = hn::FirstN(LanesOf<Real>(), cells.end - i);
+        for (Index at = own.place(rows.begin) + i; at < own.place(rows.end) + i; at += own.width) {
 #pragma GCC unroll 3
-        for (int slot = 0; slot < slots; ++slot)
-          retire(hn::IfThenElseZero(inside, load(line + slot * kSlotValues<Real> + i)));
+          for (int slot = 0; slot < slots; ++slot)
+            retire(hn::IfThenElseZero(inside, load(sheet + slot * kSlotValues<Real> + at)));
+        }
       }
     };
-    retire_cells({-kMargin, 0});
-    retire_cells({own.cells.end, own.whole_row().end});
+    // One row's margin ahead runs into the next one's behind.
+    const auto [first, end] = own.rows;
+    retire_cells({first, first + 1}, {-kMargin, 0});
+    retire_cells({first, end - 1}, {own.cells.end, own.width});
+    retire_cells({end - 1, end}, {own.cells.end, own.whole_row().end});
   }
   // For one that is to wait.
   HWY_INLINE void keep(Vector<Real> value) {
@@ -152,9 +157,12 @@ template <class Real, class Body>
 HWY_INLINE void along_own_cells(const Stencil<Real>& planes, const Patch& own, Index row,
                                 const Body& body) {
   Cursor<Real> cells(planes, own.around(row), 0);
-  along_line<Real>(own.cells.size(), [&](Index, auto inside) MILLRACE_INLINED {
-    body(cells, inside);
-    cells.move_on();
+  along_cache_lines<Real>(own.cells.size(), [&](Index, const auto& each) MILLRACE_INLINED {
+    each([&](Index, auto inside) MILLRACE_INLINED {
+      body(cells, inside);
+      cells.skip();
+    });
+    cells.hold();
   });
 }
 

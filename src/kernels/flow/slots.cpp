@@ -78,32 +78,31 @@ template <class Real, int kStages>
 HWY_FLATTEN void guess_for_stages(const PressurePlanes<Real>& given, const PressureGuess* of_stages,
                                   const CurvatureWeights& weights, const Sheet<Real>* sheets,
                                   Patch patch, Ledger<Real>& ledger) {
-  // Copies, which no store can change.
-  const PressurePlanes<Real> pressures = given;
-  const CurvatureWeights curvature_weights = weights;
+  const PressurePlanes<Real> pressures = given;  // a copy, which no store can change
   const Index ahead = rows_ahead<Real>(patch) * pressures.pitch;
-  std::array<PressureGuess, kStages> guesses;
-  std::array<Sheet<Real>, kStages> to;
-#pragma GCC unroll 3
-  for (int stage = 0; stage < kStages; ++stage) {
-    guesses[stage] = of_stages[stage];
-    to[stage] = sheets[stage];
-  }
+  const CurvatureAround<Real> curvature(weights);
+  // With one stage, the others are not used.
+  const std::array guesses{Guess<Real>(of_stages[0], {}),
+                           Guess<Real>(of_stages[kStages / 2], weights),
+                           Guess<Real>(of_stages[kStages - 1], weights)};
   Writer<Real> writer(ledger);
-  for_each_vector<Real>(patch, [&](Index row, RowPlaces places, Index i) HWY_ATTR {
-    const auto at = [&](int which, int x)
-                        HWY_ATTR { return pressure_at(pressures, which, row, i, {.x = x}); };
-    __builtin_prefetch(pressures.first[0] + row * pressures.pitch + i + ahead);
-    __builtin_prefetch(pressures.first[1] + row * pressures.pitch + i + ahead);
-    const Vector<Real> p = at(0, 0), p_before = at(1, 0);
-    const Vector<Real> curvature =
-        curvature_of<Real>({at(0, -1), p, at(0, 1)}, at(1, -1), at(1, 1), curvature_weights);
-    writer.put(guess_of<Real>(guesses[0], p, p_before), to[0] + places.here + i);
+  for (Index row = patch.rows.begin; row < patch.rows.end; ++row) {
+    const Real* const newer = pressures.first[0] + row * pressures.pitch;
+    const Real* const older = pressures.first[1] + row * pressures.pitch;
+    std::array<Sheet<Real>, kStages> to;
+#pragma GCC unroll 3
+    for (int stage = 0; stage < kStages; ++stage) to[stage] = sheets[stage] + patch.place(row);
+    fetch_row(newer + ahead, patch);
+    fetch_row(older + ahead, patch);
+    unrolled<Real>(patch.whole_row(), [&](Index i) MILLRACE_INLINED {
+      const Vector<Real> p = held(load(newer + i)), p_before = held(load(older + i));
+      const Vector<Real> around = curvature(newer + i, load(older + i - 1) - load(older + i + 1));
+      writer.put(guesses[0](p, p_before), to[0] + i);
 #pragma GCC unroll 2
-    for (int stage = 1; stage < kStages; ++stage)
-      writer.put(guess_of<Real>(guesses[stage], p, p_before, curvature),
-                 to[stage] + places.here + i);
-  });
+      for (int stage = 1; stage < kStages; ++stage)
+        writer.put(guesses[stage](p, p_before, around), to[stage] + i);
+    });
+  }
 }
 
 template <class Real>
