@@ -54,8 +54,22 @@ def check_and_tidy_up(request, tmp_path, sanitizer_reports):
     failed_before = request.session.testsfailed
     yield
     require_no_reports(sanitizer_reports)
-    if request.session.testsfailed == failed_before and "MILLRACE_KEEP_FILES" not in os.environ:
-        shutil.rmtree(tmp_path, ignore_errors=True)
+    remove_unless_failed([tmp_path], request.session.testsfailed > failed_before)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def tidy_up_after_module(request, tmp_path_factory, sanitizer_reports):
+    """Every process makes a module's fixtures for itself, so their folders add up."""
+    base = tmp_path_factory.getbasetemp()
+    before, failed_before = set(base.iterdir()), request.session.testsfailed
+    yield
+    remove_unless_failed(set(base.iterdir()) - before, request.session.testsfailed > failed_before)
+
+
+def remove_unless_failed(folders, has_failed):
+    if not has_failed and "MILLRACE_KEEP_FILES" not in os.environ:
+        for folder in folders:
+            shutil.rmtree(folder, ignore_errors=True)
 
 
 def require_no_reports(folder):
