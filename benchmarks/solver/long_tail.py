@@ -81,7 +81,8 @@ def print_machines(traces: dict[int, Trace], costs: list[dict[str, Any]]) -> Non
               "Whichever was last in a step": last}
     print(f"\n{'mean ms a step':<32}" + "".join(f"{name:>13}" for name in columns))
     for name, ranks in groups.items():
-        print(f"{name:<32}" + "".join(f"{1e3 * own[ranks].mean():13.0f}" for own in columns.values()))
+        means = (own[ranks].mean() for own in columns.values())
+        print(f"{name:<32}" + "".join(f"{1e3 * mean:13.0f}" for mean in means))
     print(f"\n{len(set(last))} ranks were ever last. In that step they took "
           f"{1e3 * work.max(axis=0).mean():.0f} ms.")
 
