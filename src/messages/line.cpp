@@ -23,8 +23,9 @@ Line::Line(Switchboard& switchboard, std::shared_ptr<MessagePool> pool, const Me
       calling_(*switchboard.context()),
       redial_(*switchboard.context()) {}
 
-void Line::join(Mesh& mesh, Index epoch, Rank peer, const Address& address) {
+void Line::join(Mesh& mesh, Index epoch, Rank peer, const Address& address, bool is_vital) {
   mesh_ = &mesh;
+  is_vital_ = is_vital;
   epoch_ = epoch;
   peer_ = peer;
   address_ = address;
@@ -36,10 +37,15 @@ void Line::join(Mesh& mesh, Index epoch, Rank peer, const Address& address) {
     silent_ticks_ = 0;
 }
 
+void Line::make_vital() {
+  is_vital_ = true;
+  if (lost_) mesh_->abort(why_lost_, peer_);
+}
+
 void Line::leave() {
   mesh_ = nullptr;
   pulse(false);
-  wanted_ = flowing_ = hears_pulses_ = false;
+  wanted_ = flowing_ = lost_ = hears_pulses_ = false;
   if (std::exchange(failed_, false)) hang_up();
   const std::lock_guard lock(mutex_);
   held_.clear();
@@ -54,6 +60,7 @@ void Line::close() {
 }
 
 void Line::send(Tag tag, Message message) {
+  if (lost_) return;
   want();
   if (!flowing_) {
     const std::lock_guard lock(mutex_);
@@ -161,10 +168,15 @@ void Line::on_lost(const std::string& why, Channel::Loss loss) {
 void Line::fail(const std::string& why, std::optional<Rank> suspect, bool by_damage) {
   if (flowing_) {
     failed_ = true;
-    return mesh_->abort(why, suspect, by_damage);
+    return give_up({why, suspect, by_damage});
   }
   hang_up();
   if (!is_calling_) call_later(why);
+}
+
+void Line::give_up(const MeshBroken& failure) {
+  if (is_vital_) return mesh_->abort(failure.what(), failure.suspect, failure.by_damage);
+  if (!lost_.exchange(true)) why_lost_ = failure.what();
 }
 
 // A pulse is a keep-alive of one byte, which says whether more will follow. It may wait behind a
@@ -201,9 +213,8 @@ void Line::tick() {
   const double silence = static_cast<double>(silent_ticks_) * times_.tick.count();
   if (!open_) {
     if (silent_ticks_ >= times_.first_contact_ticks && mesh_ != nullptr)
-      mesh_->abort(
-          fmt::format("could not reach rank {} in {:g} s: {}", peer_, silence, last_failure_),
-          peer_);
+      give_up({fmt::format("could not reach rank {} in {:g} s: {}", peer_, silence, last_failure_),
+               peer_});
     return;
   }
   idle_ticks_ = channel_->take_spoken() ? 0 : idle_ticks_ + 1;

@@ -11,16 +11,19 @@
 
 namespace millrace::inline messages {
 
-// Apart from `send`, `want`, `is_open` and `progress`, its methods are for the switchboard's
-// thread.
+// Apart from `send`, `want`, `is_open`, `is_lost` and `progress`, its methods are for the
+// switchboard's thread.
 class Line final : public std::enable_shared_from_this<Line>, private Channel::Owner {
  public:
   // `purpose` is for its own calls. If both ends call at once, the one that `yields` answers.
   Line(Switchboard& switchboard, std::shared_ptr<MessagePool> pool, const MeshTimes& times,
        const Purpose& purpose, bool yields);
 
-  // From now on it serves `mesh`, in which the other end is `peer`.
-  void join(Mesh& mesh, Index epoch, Rank peer, const Address& address);
+  // From now on it serves `mesh`, in which the other end is `peer`. Unless it `is_vital`, its
+  // failure leaves the mesh whole.
+  void join(Mesh& mesh, Index epoch, Rank peer, const Address& address, bool is_vital = true);
+  void make_vital();
+  bool is_lost() const { return lost_; }
   void leave();
   void close();
 
@@ -51,6 +54,7 @@ class Line final : public std::enable_shared_from_this<Line>, private Channel::O
   void announce();
   void flow_if_agreed();
   void fail(const std::string& why, std::optional<Rank> suspect, bool by_damage = false);
+  void give_up(const MeshBroken& failure);
   void on_message(Tag tag, Message message) override;
   void on_lost(const std::string& why, Channel::Loss loss) override;
 
@@ -68,6 +72,9 @@ class Line final : public std::enable_shared_from_this<Line>, private Channel::O
   std::atomic<bool> wanted_{false};
   std::atomic<bool> open_{false};
   bool failed_ = false;  // the connection stays until the mesh is left, so as to accuse only once
+  bool is_vital_ = true;
+  std::atomic<bool> lost_{false};  // it has failed while it was not vital, and drops what is sent
+  std::string why_lost_;
 
   bool is_calling_ = false;  // until a call succeeds, or there is no more need
   Socket calling_;           // authenticated, and waiting to be accepted

@@ -1,6 +1,7 @@
 #include "messages/reduction.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <cmath>
 #include <mutex>
 
@@ -64,15 +65,27 @@ struct Reduction::State {
   // Sends while locked, so that rounds leave in order.
   void gather(Rank from, Message part) {
     check(std::ssize(part.doubles()));
-    const std::lock_guard lock(mutex);
+    std::unique_lock lock(mutex);
     const auto source = std::find(node.sources.begin(), node.sources.end(), from);
     waiting.at(source - node.sources.begin()).push(std::move(part));
     if (std::any_of(waiting.begin(), waiting.end(), std::mem_fn(&CheckedQueue::empty))) return;
     Message total = waiting.front().pop();
     for (CheckedQueue& child : std::span(waiting).subspan(1))
       combine(total.doubles(), child.pop().doubles());
-    if (node.parent) return mesh.send(*node.parent, up, std::move(total));
-    spread(std::move(total));
+    if (!node.parent) return spread(std::move(total));
+    ++rounds_gathered;
+    mesh.send(*node.parent, up, std::move(total));
+    lock.unlock();
+    descend({});
+  }
+
+  // A shadow may be sent a round's result before its parts. The result waits for those, so that a
+  // round that is finished has no message left on its way.
+  void descend(Message total) {
+    const std::lock_guard lock(descending);
+    if (total.allocated()) results.push(std::move(total));
+    for (; !results.empty() && rounds_spread < rounds_gathered; ++rounds_spread)
+      spread(results.pop());
   }
 
   void spread(Message total) {
@@ -94,6 +107,10 @@ struct Reduction::State {
   const Index count;
   std::mutex mutex;
   std::vector<CheckedQueue> waiting;  // for each source
+  std::atomic<Index> rounds_gathered = 0;
+  std::mutex descending;
+  CheckedQueue results;
+  Index rounds_spread = 0;
 };
 
 Reduction::Reduction(Team& team, Over over, To to, Index sums, Index maxima)
@@ -104,7 +121,7 @@ Reduction::Reduction(Team& team, Over over, To to, Index sums, Index maxima)
     state->gather(from, std::move(part));
   });
   team.mesh.on_arrival(state_->down,
-                       [state = state_](Rank, Message total) { state->spread(std::move(total)); });
+                       [state = state_](Rank, Message total) { state->descend(std::move(total)); });
 }
 
 void Reduction::start(std::span<const double> values) {

@@ -64,8 +64,10 @@ class PeerLinks::Exchange {
 
   Rank rank() const { return own_.first; }
   const std::shared_ptr<MessagePool>& pool() const { return pool_; }
-  // The present mesh's. They change only in `join`, `reseat` and `leave`.
+  // The present mesh's. They change only while the stepping thread waits in `run`.
   const Lines& joined() const { return joined_; }
+  const Lines& shadows() const { return shadows_; }
+  bool is_muted_to(Rank peer) const { return sole_hearer_ && peer != sole_hearer_; }
 
   void join(Mesh& mesh, Index epoch, const std::map<Rank, Seat>& peers) {
     leave(present_);
@@ -73,13 +75,42 @@ class PeerLinks::Exchange {
     run([&] {
       epoch_ = epoch;
       quiet_.clear();
+      sole_hearer_.reset();
       for (const auto& [peer, seat] : peers)
-        if (peer != rank()) seat_peer(peer, seat);
+        if (peer != rank()) seat_peer(joined_, peer, seat);
     });
   }
 
-  void reseat(Rank peer, const Seat& seat) {
-    run([&] { seat_peer(peer, seat); });
+  void add_shadow(Rank peer, const Seat& seat) {
+    run([&] { seat_peer(shadows_, peer, seat); });
+  }
+
+  // Their connections go too, so that nothing which is left in one can reach a later shadow.
+  void drop_shadows() {
+    run([&] {
+      for (const auto& [key, line] : std::exchange(shadows_, {})) line->close();
+      drop_unused_lines();
+    });
+  }
+
+  void promote_shadows() {
+    run([&] {
+      sole_hearer_.reset();
+      for (const auto& [key, line] : std::exchange(shadows_, {})) {
+        const auto replaced = joined_.find(key);
+        if (replaced == joined_.end()) {
+          line->leave();
+          continue;
+        }
+        if (replaced->second->is_wanted()) line->want();
+        std::exchange(replaced->second, line)->leave();
+        line->make_vital();
+      }
+    });
+  }
+
+  void mute_all_but(Rank peer) {
+    run([&] { sole_hearer_ = peer; });
   }
 
   bool is_called_by(const Seat& seat) {
@@ -107,6 +138,7 @@ class PeerLinks::Exchange {
   void leave(const Mesh* mesh) {
     if (mesh != present_) return;
     present_ = nullptr;
+    drop_shadows();
     run([&] {
       for (const auto& [key, line] : std::exchange(joined_, {})) line->leave();
       drop_unused_lines();
@@ -134,14 +166,12 @@ class PeerLinks::Exchange {
     return line;
   }
 
-  void seat_peer(Rank peer, const Seat& seat) {
+  void seat_peer(Lines& among, Rank peer, const Seat& seat) {
     for (const Lane lane : {Lane::bulk, Lane::express}) {
-      std::shared_ptr<Line>& line = joined_[{peer, lane}];
-      const bool is_wanted = line && line->is_wanted();
-      if (line) line->leave();
-      line = line_to(id_of(seat), lane);
-      line->join(*present_, epoch_, peer, seat.address);
-      if (is_wanted) line->want();
+      const std::shared_ptr<Line>& line = among[{peer, lane}] = line_to(id_of(seat), lane);
+      line->join(*present_, epoch_, peer, seat.address, &among == &joined_);
+      const auto member = joined_.find({peer, lane});
+      if (member != joined_.end() && member->second->is_wanted()) line->want();
     }
   }
 
@@ -224,6 +254,8 @@ class PeerLinks::Exchange {
   Mesh* present_ = nullptr;
   Index epoch_ = 0;
   Lines joined_;
+  Lines shadows_;
+  std::optional<Rank> sole_hearer_;
   Index ticks_ = 0;
   OnQuiet on_quiet_;
   std::map<Rank, double> quiet_;  // as it was last told
@@ -285,7 +317,17 @@ class TcpMesh final : public Mesh {
   };
 
   void transmit(Rank to, Tag tag, Message message) override {
+    if (exchange_->is_muted_to(to)) return;
+    const std::pair key(to, lane_of(tag));
+    const auto shadow = exchange_->shadows().find(key);
+    if (shadow == exchange_->shadows().end())
+      return line_for(to, tag).send(tag, std::move(message));
+    if (!exchange_->joined().contains(key)) return shadow->second->send(tag, std::move(message));
+    // A message is encrypted in place. The peer's goes first, since the job waits for it.
+    Message copy = allocate(message.size());
+    std::ranges::copy(message.bytes(), copy.bytes().begin());
     line_for(to, tag).send(tag, std::move(message));
+    shadow->second->send(tag, std::move(copy));
   }
 
   Index peers() const override {
@@ -323,7 +365,19 @@ bool PeerLinks::is_connected() const {
   });
 }
 
-void PeerLinks::reseat(Rank peer, const Seat& seat) { exchange_->reseat(peer, seat); }
+void PeerLinks::add_shadow(Rank peer, const Seat& seat) { exchange_->add_shadow(peer, seat); }
+
+std::optional<Rank> PeerLinks::lost_shadow() const {
+  for (const auto& [key, line] : exchange_->shadows())
+    if (line->is_lost()) return key.first;
+  return std::nullopt;
+}
+
+void PeerLinks::drop_shadows() { exchange_->drop_shadows(); }
+
+void PeerLinks::promote_shadows() { exchange_->promote_shadows(); }
+
+void PeerLinks::mute_all_but(Rank peer) { exchange_->mute_all_but(peer); }
 
 bool PeerLinks::is_called_by(const Seat& seat) const { return exchange_->is_called_by(seat); }
 

@@ -51,11 +51,20 @@ class PeerLinks {
   // Whether every connection that the mesh has asked for is open, though its peer may not yet have
   // joined.
   bool is_connected() const;
-  // From now on the mesh's `peer` is the process at `seat`, which joins the same epoch. Nothing
-  // may be on its way to the one before, or from it.
-  void reseat(Rank peer, const Seat& seat);
   // Whether the process at `seat` has called, and is still connected.
   bool is_called_by(const Seat& seat) const;
+
+  // A *shadow* is a process that is sent a copy of all that the mesh sends to `peer`, and whose
+  // loss breaks nothing. It joins the same epoch. A `peer` may have nothing but a shadow.
+  void add_shadow(Rank peer, const Seat& seat);
+  // A peer whose shadow has been lost, if there is one.
+  std::optional<Rank> lost_shadow() const;
+  void drop_shadows();
+  // Each shadow takes the place of the peer that it has. Nothing may be on its way to that, or from
+  // it. This also ends a `mute`.
+  void promote_shadows();
+  // For a process that is itself a shadow: what it sends to other processes is dropped.
+  void mute_all_but(Rank peer);
   // The mesh has no more use for `peer`, whose end will not break it.
   void dismiss(Rank peer);
 

@@ -1,152 +1,155 @@
 #include "solver/handover.hpp"
 
-#include <cstring>
-#include <queue>
+#include <atomic>
 
 #include "base/json.hpp"
 
 namespace millrace::inline solver {
 namespace {
 
-// Each part is a coded brick. Enough are asked for at once to keep each connection full.
-constexpr Index kValuesAhead = Index{1} << 20;
-constexpr Index kMostPartsAhead = 128;
+using Stage = SuccessorNews::Stage;
 
-struct Request {
-  Index piece = 0;
-  Box box;
-};
-
-Message message_of(Mesh& mesh, ByteView bytes) {
-  Message message = mesh.allocate(std::ssize(bytes));
-  std::ranges::copy(bytes, message.bytes().begin());
+Message message_of(Mesh& mesh, std::initializer_list<ByteView> parts) {
+  Index size = 0;
+  for (const ByteView part : parts) size += std::ssize(part);
+  Message message = mesh.allocate(size);
+  for (auto next = message.bytes().begin(); const ByteView part : parts)
+    next = std::ranges::copy(part, next).out;
   return message;
 }
 
-std::array<Expected, kLanes> streams_from(Rank peer, const HandoverTags& tags) {
-  return {Expected{peer, tags[0]}, Expected{peer, tags[1]}};
+// Returns the bytes that follow.
+template <class T>
+ByteView take_from(ByteView bytes, std::span<T> into) {
+  if (bytes.size() < into.size_bytes()) fail("a message of a takeover is cut short");
+  std::ranges::copy(bytes.first(into.size_bytes()), writable_bytes_of(into).begin());
+  return bytes.subspan(into.size_bytes());
 }
 
-// The profile at the brick's heights, or zeros, and then the brick's code.
-Message part_of(Mesh& mesh, BrickCoder& coder, const SplitView& array, const Box& brick) {
+Index count_bricks(const Box& box) { return box.empty() ? 0 : Bricks(box).count(); }
+
+// Its id, the profile at the brick's heights or zeros, and the brick's code.
+Message part_of(Mesh& mesh, BrickCoder& coder, const SplitView& array, std::array<Index, 2> id) {
+  const Box brick = Bricks(array.box())[id[1]];
   std::vector<double> profile;
   for (Index j = brick.y.begin; j < brick.y.end; ++j) profile.push_back(array.profile_at(j));
-  const ByteView first = bytes_of(std::span(profile));
-  const ByteView code = bytes_of(coder.encode(array.fluctuation, brick));
-  Message part = mesh.allocate(std::ssize(first) + std::ssize(code));
-  std::ranges::copy(code, std::ranges::copy(first, part.bytes().begin()).out);
-  return part;
+  return message_of(mesh, {bytes_of(std::span(&id, 1)), bytes_of(std::span(profile)),
+                           bytes_of(coder.encode(array.fluctuation, brick))});
 }
 
 }  // namespace
 
-MILLRACE_JSON(HandoverNote, simulation, observers, records, tags, settling, unsaved, save, sum)
+MILLRACE_JSON(HandoverNote, takeover, simulation, observers, records, tags, unsaved, save)
 
-void hand_over(const HandoverNote& note, std::span<const NamedArray> arrays, Mesh& mesh,
-               Rank successor, const HandoverTags& tags) {
+Successor::Successor(Mesh& mesh, Rank peer, const HandoverTags& tags, std::function<bool()> wait)
+    : mesh_(mesh), peer_(peer), tags_(tags), wait_(std::move(wait)) {
+  while (mesh.try_receive(peer, tags.words)) continue;  // of one that was called off
+}
+
+void Successor::give(const HandoverNote& note, std::span<const NamedArray> arrays,
+                     ThreadPool& threads, Index room) {
   std::vector<Piece> pieces;
   pieces.reserve(arrays.size());
   for (const NamedArray& array : arrays) pieces.push_back(Piece::of(array));
-  mesh.send(successor, tags[0], message_of(mesh, encode(Json{note, pieces})));
+  mesh_.send(peer_, tags_.words, message_of(mesh_, {encode(Json{note, pieces})}));
 
-  const auto streams = streams_from(successor, tags);
-  BrickCoder coder;
-  for (Request request;;) {
-    const Tag tag = tags[mesh.wait_any(streams)];
-    const Message asked = mesh.receive(successor, tag);
-    if (asked.size() != sizeof request) fail("the successor's request is malformed");
-    std::memcpy(&request, asked.bytes().data(), sizeof request);
-    if (!Range{0, std::ssize(arrays)}.contains(request.piece)) fail("no such array is offered");
-    mesh.send(successor, tag, part_of(mesh, coder, arrays[request.piece].view, request.box));
+  std::vector<BrickCoder> coders(threads.size());
+  std::atomic<Index> sent = 0;
+  for (Index piece = 0; piece < std::ssize(arrays); ++piece) {
+    const Index bricks = count_bricks(pieces[piece].box);
+    for (Index first = 0; first < bricks; first += threads.size()) {
+      if (!await([&](const SuccessorNews& now) { return sent - now.bytes_read <= room; })) return;
+      threads.for_each(std::min<Index>(bricks - first, threads.size()), [&](Index n, int thread) {
+        Message part = part_of(mesh_, coders[thread], arrays[piece].view, {piece, first + n});
+        sent += part.size();
+        mesh_.send(peer_, tags_.parts[(first + n) % kLanes], std::move(part));
+      });
+    }
   }
 }
 
-HandedState::HandedState(Mesh& mesh, Rank predecessor, const HandoverTags& tags)
-    : mesh_(mesh), streams_(streams_from(predecessor, tags)) {
-  for (const Tag tag : tags) mesh.prepare(predecessor, tag);
+void Successor::tell(std::span<const double> values) {
+  mesh_.send(peer_, tags_.words, mesh_.copy_of(values));
 }
 
-HandoverNote HandedState::await_note() {
-  const Json offer = parse_cbor(mesh_.receive(streams_[0].from, streams_[0].tag).bytes());
+const SuccessorNews& Successor::news() {
+  while (const std::optional<Message> message = mesh_.try_receive(peer_, tags_.words))
+    if (news_.stage != Stage::failed) take_from(message->bytes(), std::span(&news_, 1));
+  return news_;
+}
+
+bool Successor::await(const std::function<bool(const SuccessorNews&)>& satisfies) {
+  while (news().stage != Stage::failed && !satisfies(news_))
+    if (!wait_()) count_as_failed();
+  return news_.stage != Stage::failed;
+}
+
+Predecessor::Predecessor(Mesh& mesh, Rank peer, const HandoverTags& tags)
+    : mesh_(mesh), peer_(peer), tags_(tags) {
+  for (const Tag tag : tags.parts) mesh.prepare(peer, tag);
+}
+
+HandoverNote Predecessor::await_note() {
+  const Json offer = parse_cbor(mesh_.receive(peer_, tags_.words).bytes());
   offer.at(1).get_to(pieces_);
   return offer.at(0);
 }
 
-void HandedState::read(std::string_view name, const View& into) {
+void Predecessor::hear(std::span<double> values) {
+  take_from(mesh_.receive(peer_, tags_.words).bytes(), values);
+}
+
+void Predecessor::send_news() {
+  mesh_.send(peer_, tags_.words, message_of(mesh_, {bytes_of(std::span(&news, 1))}));
+}
+
+void Predecessor::read(std::string_view name, const View& into) {
   fetch(name, into.box, [&](const SplitView& part) { copy_overlap(part, into); });
 }
 
-WordSum HandedState::read_split(std::string_view name, const AnyView& fluctuation,
+WordSum Predecessor::read_split(std::string_view name, const AnyView& fluctuation,
                                 std::span<double> profile) {
   fetch(name, box_of(fluctuation),
         [&](const SplitView& part) { copy_parts(part, fluctuation, profile); });
-  return word_sum(fluctuation, profile);  // the note's sum covers the way here
+  return word_sum(fluctuation, profile);  // the two solvers' sums are compared in the end
 }
 
-void HandedState::fetch(std::string_view name, const Box& box, const Take& take) {
+void Predecessor::fetch(std::string_view name, const Box& box, const Take& take) {
   Index cells = 0;
   for (Index piece = 0; piece < std::ssize(pieces_); ++piece) {
-    const Box shared = pieces_[piece].box.intersect(box);
-    if (pieces_[piece].array != name || shared.empty()) continue;
-    fetch(piece, shared, take);
+    const auto& [array, whole, form] = pieces_[piece];
+    const Box shared = whole.intersect(box);
+    if (array != name || shared.empty()) continue;
+    const Bricks bricks(whole);
+    for (const Index number : bricks.meeting(shared)) {
+      const Box brick = bricks[number];
+      std::vector<double> profile(brick.y.size());
+      const ByteView rest = take_from(await_part({piece, number}).bytes().subspan(sizeof(PartId)),
+                                      std::span(profile));
+      const BrickCoder::Code code(reinterpret_cast<const BrickCoder::Word*>(rest.data()),
+                                  rest.size() / sizeof(BrickCoder::Word));
+      const AnyConstView values = coder_.decode(code, brick, form.is_float);
+      if (!BrickCoder::is_code_of(code, values))
+        fail("\"{}\" changed while it was being handed over", name);
+      take({values, form.has_profile ? profile.data() - brick.y.begin : nullptr});
+      if (brick.intersect(shared) == brick) parts_.erase({piece, number});
+    }
     cells += shared.size();
   }
   if (cells < box.size()) fail("the rank that is taken over lacks part of \"{}\"", name);
 }
 
-// A lane is asked for another part as each one arrives on it, so the quicker one carries more.
-void HandedState::fetch(Index piece, const Box& box, const Take& take) {
-  const Bricks parts(box);
-  Index unasked = 0;
-  std::array<std::queue<Box>, kLanes> awaited;
-  const auto ask_on = [&](Index lane) {
-    if (unasked == parts.count()) return;
-    const Request request{piece, awaited[lane].emplace(parts[unasked++])};
-    const auto& [from, tag] = streams_[lane];
-    mesh_.send(from, tag, message_of(mesh_, bytes_of(std::span(&request, 1))));
-  };
-  const Index ahead = std::min(kValuesAhead / parts[0].size(), kMostPartsAhead);
-  for (Index turn = 0; turn < ahead; ++turn) ask_on(turn % kLanes);
-
-  const ArrayForm form = pieces_[piece].form;
-  for (Index left = parts.count(); left > 0; --left) {
-    const Index lane = mesh_.wait_any(streams_);
-    if (awaited[lane].empty()) fail("the rank that is taken over sent a part unasked");
-    const Message part = mesh_.receive(streams_[lane].from, streams_[lane].tag);
-    ask_on(lane);
-    const Box& brick = awaited[lane].front();
-    const ByteView code = part.bytes().subspan(brick.y.size() * sizeof(double));
-    const auto* const profile = reinterpret_cast<const double*>(part.bytes().data());
-    take({coder_.decode({reinterpret_cast<const BrickCoder::Word*>(code.data()),
-                         code.size() / sizeof(BrickCoder::Word)},
-                        brick, form.is_float),
-          form.has_profile ? profile - brick.y.begin : nullptr});
-    awaited[lane].pop();
+const Message& Predecessor::await_part(PartId id) {
+  const std::array streams{Expected{peer_, tags_.parts[0]}, Expected{peer_, tags_.parts[1]}};
+  while (!parts_.contains(id)) {
+    Message part = mesh_.receive(peer_, streams.at(mesh_.wait_any(streams)).tag);
+    news.bytes_read += part.size();
+    send_news();
+    PartId arrived{};
+    take_from(part.bytes(), std::span(&arrived, 1));
+    parts_[arrived] = std::move(part);
   }
-}
-
-// What is not a field is small, and a restore may use its place as scratch.
-KeptState::KeptState(std::vector<NamedArray> arrays, const Box& block)
-    : arrays_(std::move(arrays)) {
-  for (auto& [name, view] : arrays_)
-    if (view.box() != block) view = copies_.emplace_back(view).view();
-}
-
-void KeptState::read(std::string_view name, const View& into) {
-  copy_overlap(find(name, into.box), into);
-}
-
-WordSum KeptState::read_split(std::string_view name, const AnyView& fluctuation,
-                              std::span<double> profile) {
-  copy_parts(find(name, box_of(fluctuation)), fluctuation, profile);
-  return word_sum(fluctuation, profile);
-}
-
-const SplitView& KeptState::find(std::string_view name, const Box& box) const {
-  const auto found = std::ranges::find(arrays_, name, &NamedArray::name);
-  if (found == arrays_.end() || found->view.box().intersect(box).size() < box.size())
-    fail("a rank that stays lacks part of \"{}\"", name);
-  return found->view;
+  return parts_.at(id);
 }
 
 }  // namespace millrace::inline solver

@@ -1,81 +1,105 @@
-// Passing one rank's state to the solver that takes it over, from memory to memory.
+// The link between a rank's solver and the one that is to take it over.
 #pragma once
 
 #include <array>
 #include <functional>
-#include <list>
+#include <map>
 
+#include "base/thread_pool.hpp"
 #include "cluster/protocol/attempt.hpp"
-#include "grid/split_array.hpp"
 #include "kernels/coding/exact_coding.hpp"
 #include "messages/mesh.hpp"
 
 namespace millrace::inline solver {
 
-// All of a rank's state but its arrays.
+// All that a successor begins from but the arrays.
 struct HandoverNote {
+  Takeover takeover;
   Bytes simulation;
   Bytes observers;
   Bytes records;
   Index tags = 0;                  // that the mesh has given
-  double settling = 0;             // seconds since the last step
-  double unsaved = 0;              // seconds from the last save to that step
-  std::optional<SaveNotice> save;  // that the ranks go on with
-  std::uint64_t sum = 0;           // of the bits of all the arrays
+  double unsaved = 0;              // seconds since the last save
+  std::optional<SaveNotice> save;  // that is due at this step
 };
 
 // The two solvers have one rank, so each knows the other by a rank that the layout lacks.
 inline Rank counterpart_in(const Layout& layout) { return Rank(layout.ranks()); }
 
-// A stream on each lane. Networks that spread connections over several paths limit each one, and
-// some paths are far slower than others.
-using HandoverTags = std::array<Tag, kLanes>;
-inline HandoverTags new_handover_tags(Mesh& mesh) {
-  return {mesh.new_tag(Lane::bulk), mesh.new_tag(Lane::express)};
-}
+struct HandoverTags {
+  explicit HandoverTags(Mesh& mesh)
+      : parts{mesh.new_tag(Lane::bulk), mesh.new_tag(Lane::express)},
+        words(mesh.new_tag(Lane::express)) {}
 
-// Serves the state until `mesh` breaks.
-[[noreturn]] void hand_over(const HandoverNote& note, std::span<const NamedArray> arrays,
-                            Mesh& mesh, Rank successor, const HandoverTags& tags);
+  // Networks that spread connections over several paths limit each one.
+  std::array<Tag, kLanes> parts;
+  Tag words;  // all else, both ways
+};
 
-// The successor's end. It needs no memory beyond the arrays that are read into.
-class HandedState final : public ArraySource {
+// How far a successor has come.
+struct SuccessorNews {
+  enum class Stage : Index { reading, stepping, at_rest, failed };
+
+  Stage stage = Stage::reading;
+  Index bytes_read = 0;
+  Step step;
+  Index is_crowded = 0;   // the messages that wait for it take all the memory that it can spare
+  std::uint64_t sum = 0;  // of its state, at rest
+};
+
+// The predecessor's end.
+class Successor {
  public:
-  HandedState(Mesh& mesh, Rank predecessor, const HandoverTags& tags);
+  // `wait` lets a moment pass, and returns false if the successor has been lost.
+  Successor(Mesh& mesh, Rank peer, const HandoverTags& tags, std::function<bool()> wait);
 
-  // Waits until the predecessor has stopped stepping. Call it first.
+  // Returns once all is coded and on its way. It waits while more than `room` bytes are unread.
+  void give(const HandoverNote& note, std::span<const NamedArray> arrays, ThreadPool& threads,
+            Index room);
+  void tell(std::span<const double> values);
+
+  const SuccessorNews& news();
+  // Returns false if the successor fails first.
+  bool await(const std::function<bool(const SuccessorNews&)>& satisfies);
+  void count_as_failed() { news_.stage = SuccessorNews::Stage::failed; }
+
+ private:
+  Mesh& mesh_;
+  Rank peer_;
+  HandoverTags tags_;
+  std::function<bool()> wait_;
+  SuccessorNews news_;
+};
+
+// The successor's end. Each cell of the arrays can be read once.
+class Predecessor final : public ArraySource {
+ public:
+  Predecessor(Mesh& mesh, Rank peer, const HandoverTags& tags);
+
+  // Waits until the takeover begins. Call it first.
   HandoverNote await_note();
   void read(std::string_view name, const View& into) override;
   WordSum read_split(std::string_view name, const AnyView& fluctuation,
                      std::span<double> profile) override;
+  // Waits for what is told next.
+  void hear(std::span<double> values);
+
+  SuccessorNews news;
+  void send_news();
 
  private:
   using Take = std::function<void(const SplitView& part)>;
+  using PartId = std::array<Index, 2>;  // of a piece, and of a brick in that
 
   void fetch(std::string_view name, const Box& box, const Take& take);
-  void fetch(Index piece, const Box& box, const Take& take);
+  const Message& await_part(PartId id);
 
   Mesh& mesh_;
-  std::array<Expected, kLanes> streams_;
+  Rank peer_;
+  HandoverTags tags_;
   std::vector<Piece> pieces_;
+  std::map<PartId, Message> parts_;  // that have come, and have not been read whole
   BrickCoder coder_;
-};
-
-// The state of a rank that stays. Restoring is a collective, so it takes part, but an array that is
-// read into the place where it already lies is not touched.
-class KeptState final : public ArraySource {
- public:
-  KeptState(std::vector<NamedArray> arrays, const Box& block);
-
-  void read(std::string_view name, const View& into) override;
-  WordSum read_split(std::string_view name, const AnyView& fluctuation,
-                     std::span<double> profile) override;
-
- private:
-  const SplitView& find(std::string_view name, const Box& box) const;
-
-  std::vector<NamedArray> arrays_;
-  std::list<SplitArray> copies_;
 };
 
 }  // namespace millrace::inline solver

@@ -4,11 +4,9 @@
 
 #include <algorithm>
 
-#include "base/json.hpp"
 #include "base/table.hpp"
 #include "base/wrong_bits.hpp"
 #include "case/snapshot_times.hpp"
-#include "grid/view_sums.hpp"
 #include "saving/shard_writer.hpp"
 #include "solver/beginning_reader.hpp"
 #include "solver/new_realisation.hpp"
@@ -23,7 +21,6 @@ namespace {
 constexpr Index kMostUnloggedRows = 100'000;
 constexpr Index kMostUnloggedValues = 2'500'000;
 constexpr Seconds kRetryAfter{1};
-constexpr Seconds kLookAgainAfter{0.02};
 // A flow is measured during the next step, and a rank may check what went into that as late as the
 // end of that step. Rank 0 knows that every rank has done so once the step after it is over.
 constexpr Index kStepsUntilChecked = 2;
@@ -54,21 +51,6 @@ class TimedSource final : public SummingSource {
   PauseTimes& times_;
 };
 
-// Gives every rank the `bytes` of rank 0. For a few, and not during steps.
-Bytes broadcast(Team& team, const Bytes& bytes) {
-  const auto from_first = [&](std::vector<double> values) {
-    if (team.rank() != Rank(0)) std::ranges::fill(values, 0);
-    Reduction largest(team, Reduction::Over::job, Reduction::To::all, 0, std::ssize(values));
-    largest.start(values);
-    largest.finish(values);
-    return values;
-  };
-  std::vector<double> values(bytes.begin(), bytes.end());
-  values.resize(static_cast<std::size_t>(from_first({static_cast<double>(bytes.size())})[0]));
-  values = from_first(values);
-  return {values.begin(), values.end()};
-}
-
 }  // namespace
 
 Run::Run(const SolverLaunch& launch, Team& team, WorkerLine& worker)
@@ -76,7 +58,6 @@ Run::Run(const SolverLaunch& launch, Team& team, WorkerLine& worker)
       settings_(launch.assignment.settings),
       team_(team),
       worker_(worker),
-      handover_tags_(new_handover_tags(team.mesh)),
       simulation_(settings_, team),
       observers_(settings_, team),
       verdict_(team, Reduction::Over::job, Reduction::To::all, 0, 1) {
@@ -88,21 +69,17 @@ void Run::step_on(PeerLinks& links) try {
   // The row before a break is of the lost flow, so a job never ends with it.
   if (at_end() && !launch_.assignment.gap) return save({.last = true, .finished = true});
   for (bool last = false; !last;) {
-    const Signal signal = step();
-    if (simulation_.flow().step == first_step_ + 1) finish_first_step();
+    const Signal signal = step(leads() ? choose_signal(true) : Signal::none);
+    if (simulation_.flow().step - 1 == begun_from_) finish_first_step();
     report_progress();
 
-    const bool snapshot = pass_snapshot_times();
-    last = at_end() || signal == Signal::stop;
-    const bool required = last || snapshot || observers_.needs_save();
-    std::optional<SaveNotice> notice;
-    if (required || signal == Signal::save || at_periodic_save())
-      notice = {
-          .snapshot = snapshot, .last = last, .finished = at_end(), .converged = has_converged()};
+    std::optional<SaveNotice> notice = save_due(signal);
     if (!notice && signal != Signal::takeover) continue;
-    const Verdict verdict = agree(required, last);
+    const bool required = notice && (notice->required() || observers_.needs_save());
+    const Verdict verdict = agree(required, notice && notice->last);
     if (verdict == Verdict::takeover) make_takeover(links, notice);
     if (verdict != Verdict::nothing && notice) save(*notice);
+    last = notice && notice->last;
   }
 } catch (const BlowUp&) {
   verify_on_every_rank();
@@ -110,8 +87,17 @@ void Run::step_on(PeerLinks& links) try {
   throw;
 }
 
-Run::Signal Run::step() {
-  const Signal sent = leads() ? choose_signal() : Signal::none;
+std::optional<SaveNotice> Run::save_due(Signal signal) {
+  const SaveNotice notice{.snapshot = pass_snapshot_times(),
+                          .last = at_end() || signal == Signal::stop,
+                          .finished = at_end(),
+                          .converged = has_converged()};
+  const bool is_due =
+      notice.required() || observers_.needs_save() || signal == Signal::save || at_periodic_save();
+  return is_due ? std::optional(notice) : std::nullopt;
+}
+
+Run::Signal Run::step(Signal sent) {
   const Profile::Phase phase(team_.profile, "other");
   meter_->begin_step();
   const auto received =
@@ -135,17 +121,18 @@ void Run::finish_first_step() {
   for (const auto& [name, part] : kPauseParts)
     parts.push_back(fmt::format("{} {:.2f} s", name, pause.*part));
   spdlog::info("rank {} is stepping on from step {}, with {} MB read: {}", team_.rank(),
-               first_step_, pause.bytes_read / 1'000'000, fmt::join(parts, ", "));
+               *begun_from_, pause.bytes_read / 1'000'000, fmt::join(parts, ", "));
 }
 
-Run::Signal Run::choose_signal() {
+Run::Signal Run::choose_signal(bool may_save) {
   const Directive directive = worker_.directive();
   if (directive.save_and_stop) return Signal::stop;
   if (is_takeover_due(directive)) return Signal::takeover;
   if (is_on_trial()) return Signal::none;
   const bool is_due = schedule_->take_request(directive, monotonic_seconds());
   status().timed_save = schedule_->timing();
-  return is_due ? Signal::save : Signal::none;
+  if (is_due && !may_save) schedule_->on_put_off();
+  return is_due && may_save ? Signal::save : Signal::none;
 }
 
 void Run::report_progress() {
@@ -157,7 +144,7 @@ void Run::report_progress() {
   if (!leads()) return;
   const Index most = std::min(kMostUnloggedRows, kMostUnloggedValues / worker_.rows().columns());
   worker_.await_directive([&](const Directive& directive) {
-    return status().step - std::max(directive.logged, first_step_) < most;
+    return status().step - std::max(directive.logged, *status().first_step) < most;
   });
 }
 
@@ -217,93 +204,19 @@ void Run::begin(double launched_at) {
       if (worker_.due()) worker_.send();
     });
   observers_.begin(simulation_.flow());
-  start_stepping();
-  make_schedule(monotonic_seconds());
-}
-
-void Run::succeed(PeerLinks& links) {
-  const Rank counterpart = counterpart_in(team_.layout);
-  HandedState handed(team_.mesh, counterpart, handover_tags_);
-  while (!links.is_connected()) worker_.sleep_for(kLookAgainAfter);
-  status().is_ready = true;
-  worker_.send();
-
-  const HandoverNote note = handed.await_note();
-  paused_at_ = monotonic_seconds() - note.settling;
-  status().takeover = launch_.assignment.joined;
-  status().pause.settling = note.settling;
-  team_.mesh.skip_tags(note.tags);
-  TimedSource arrays(handed, status().pause);
-  observers_.take_over(note.observers, note.records, arrays);
-  simulation_.restore(note.simulation, arrays);
-  // Either machine may be at fault, so neither is accused.
-  if (note.sum != bit_sum(simulation_.state().arrays) + bit_sum(observers_.carry().arrays))
-    fail("the state of rank {} changed while it was being handed over", team_.rank());
-  links.dismiss(counterpart);
-  passed_time_ = with_rounding(simulation_.flow().time);
-  observers_.begin(simulation_.flow());
-  start_stepping();
-  make_schedule(paused_at_ - note.unsaved);
-  if (note.save) save(*note.save);
-}
-
-// The ranks that stay keep their mesh and all that is built on it, so nothing may be in flight.
-void Run::make_takeover(PeerLinks& links, std::optional<SaveNotice>& save) {
-  const double began = monotonic_seconds();
-  const Rank rank = team_.rank();
-  const auto takeover = decode<Takeover>(broadcast(team_, encode(ordered_)));
-  const auto own = takeover.successors.find(rank);
-  const bool leaves = own != takeover.successors.end();
-  if (largest(leaves && !links.is_called_by({own->second, rank}) ? 1 : 0) > 0) {
-    takeover_after_ = began + kRetryAfter.count();
-    return;
-  }
-  status().takeover = takeover.number;
-  status().pause = {};
-  if (takeover.then_saves && !save && !is_on_trial()) save.emplace();
-  simulation_.settle();
-  SimulationState state = simulation_.state();
-  const ObservedState observed = observers_.carry();
-  const std::uint64_t sum_of_flow = bit_sum(state.arrays);
-  const std::uint64_t sum_observed = leaves ? bit_sum(observed.arrays) : 0;
-  verify_on_every_rank();
-  worker_.rows().release_until(verified_);
-  worker_.send();
-  paused_at_ = began;
-  status().pause.settling = monotonic_seconds() - began;
-
-  if (leaves) {
-    const Rank counterpart = counterpart_in(team_.layout);
-    links.reseat(counterpart, {own->second, rank});
-    state.arrays.insert(state.arrays.end(), observed.arrays.begin(), observed.arrays.end());
-    hand_over(
-        {state.scalars, observed.scalars, observed.records_scalars, team_.mesh.tags_given(),
-         status().pause.settling, began - schedule_->began(), save, sum_of_flow + sum_observed},
-        state.arrays, team_.mesh, counterpart, handover_tags_);
-  }
-  for (const auto& [peer, address] : takeover.successors)
-    if (launch_.assignment.peers.contains(peer)) links.reseat(peer, {address, peer});
-  KeptState kept(std::move(state.arrays), team_.layout.block(rank, settings_.grid));
-  simulation_.restore(state.scalars, kept);
-  require_same_sum(bit_sum(simulation_.state().arrays), sum_of_flow, "the flow");
-  start_stepping();
-}
-
-void Run::start_stepping() {
-  // No rank claims to be stepping while another is still reading.
-  largest(0);
-  simulation_.repeat(launch_.assignment.shown_sizes);
-  first_step_ = simulation_.flow().step;
-  meter_.emplace(team_);
-  status().phase = SolverPhase::stepping;
-  status().step = first_step_;
-  status().first_step = first_step_;
+  largest(0);  // no rank claims to be stepping while another is still reading
+  simulation_.repeat(assignment.shown_sizes);
+  begun_from_ = simulation_.flow().step;
   status().pause.peers = monotonic_seconds() - paused_at_ - status().pause.standstill();
-  worker_.send();
+  start_stepping(monotonic_seconds());
 }
 
-void Run::make_schedule(double counted_from) {
-  schedule_.emplace(settings_.checkpoint.every_seconds, counted_from, monotonic_seconds());
+void Run::start_stepping(double unsaved_since) {
+  meter_.emplace(team_);
+  schedule_.emplace(settings_.checkpoint.every_seconds, unsaved_since, monotonic_seconds());
+  status().phase = SolverPhase::stepping;
+  status().first_step = status().step = simulation_.flow().step;
+  worker_.send();
 }
 
 void Run::read_beginning(const Manifest& manifest, const std::function<void(ArraySource&)>& use) {
@@ -345,8 +258,8 @@ bool Run::at_periodic_save() const {
 
 // The shard of a save in flight would be left behind on the machine that gives up its rank.
 bool Run::is_takeover_due(const Directive& directive) const {
-  return directive.takeover && directive.takeover->number > worker_.pending().status.takeover &&
-         schedule_->settled(directive) && monotonic_seconds() >= takeover_after_;
+  return directive.takeover && directive.takeover->number > takeover_begun_ &&
+         schedule_->settled(directive);
 }
 
 // One save at a time is in flight, so that saves commit in order and disks hold two at most. Only

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "base/json.hpp"
+#include "base/machine.hpp"
 
 namespace millrace::inline solver {
 namespace {
@@ -64,6 +65,19 @@ ResourceUsage ResourceUsage::mean_since(const ResourceUsage& before, double roun
 }
 
 Index peak_memory_bytes() { return own_usage().ru_maxrss * Index{1024}; }
+
+Index free_memory() {
+  Index mapped_pages = 0, resident_pages = 0, kilobytes = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  std::ifstream machine("/proc/meminfo");
+  for (std::string label; machine >> label >> kilobytes && label != "MemAvailable:";)
+    machine.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
+  const Index page = ::sysconf(_SC_PAGESIZE);
+  const Index unmapped =
+      address_space_limit().value_or(std::numeric_limits<Index>::max()) - mapped_pages * page;
+  return std::max<Index>(
+      std::min({kilobytes * 1024, available_memory() - resident_pages * page, unmapped}), 0);
+}
 
 std::optional<double> idle_seconds_of_sole_core() {
   cpu_set_t allowed;

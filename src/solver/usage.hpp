@@ -25,6 +25,8 @@ struct ResourceUsage {
 };
 
 Index peak_memory_bytes();
+// The bytes that this process could take besides, by its own limits and its machine's.
+Index free_memory();
 
 // Since the machine started; nothing if this process may run on more than one core.
 std::optional<double> idle_seconds_of_sole_core();

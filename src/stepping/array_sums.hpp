@@ -25,6 +25,8 @@ class ArraySums {
             Index depth, std::string name);
 
   const BasicView<Real>& view() const { return view_; }
+  // With the ghosts in x and z.
+  BasicView<Real> wide_view() const { return view_.sub({view_.box.y, filled_.z, filled_.x}); }
   Range planes() const { return filled_.y; }
 
   void set_cells(Index j, BitSum<Real> sum) { cells_[j + 1] = sum; }

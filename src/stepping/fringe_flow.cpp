@@ -93,22 +93,22 @@ void FringeFlow<Real>::start_precursor_from(const Simulation::GiveField& give) {
 }
 
 template <class Real>
-void FringeFlow<Real>::restore(ByteView scalars, ArraySource& arrays) {
-  if (!precursor_) return main_.restore(scalars, arrays);
+void FringeFlow<Real>::restore(ByteView scalars, ArraySource& arrays, Extent extent) {
+  if (!precursor_) return main_.restore(scalars, arrays, extent);
   std::uint64_t size = 0;
   const std::size_t both = scalars.size() - std::min(scalars.size(), sizeof size);
   std::memcpy(&size, scalars.data() + both, scalars.size() - both);
   if (size == 0 || size >= both) fail("the save's stepping state lacks that of its precursor");
-  main_.restore(scalars.first(both - size), arrays);
+  main_.restore(scalars.first(both - size), arrays, extent);
   Prefixed own(arrays, kPrecursor);
-  precursor_->integrator.restore(scalars.subspan(both - size, size), own);
+  precursor_->integrator.restore(scalars.subspan(both - size, size), own, extent);
 }
 
 template <class Real>
-SimulationState FringeFlow<Real>::state() const {
-  SimulationState state = main_.state();
+SimulationState FringeFlow<Real>::state(Extent extent) const {
+  SimulationState state = main_.state(extent);
   if (!precursor_) return state;
-  const SimulationState own = precursor_->integrator.state();
+  const SimulationState own = precursor_->integrator.state(extent);
   const std::uint64_t size = own.scalars.size();
   for (const ByteView more : {ByteView(own.scalars), bytes_of(std::span(&size, 1))})
     state.scalars.insert(state.scalars.end(), more.begin(), more.end());
@@ -151,8 +151,13 @@ int FringeFlow<Real>::advance(int signal, std::optional<double> size, bool watch
   if (precursor_) precursor_->integrator.finish_step(dt);
   const int received = main_.finish_step(dt, &*blend_);
   verify_inflow();
-  if (watched) for_each_integrator([](Integrator<Real>& each) { each.await_ghosts(); });
+  if (watched) await_ghosts();
   return received;
+}
+
+template <class Real>
+void FringeFlow<Real>::await_ghosts() {
+  for_each_integrator([](Integrator<Real>& each) { each.await_ghosts(); });
 }
 
 template <class Real>

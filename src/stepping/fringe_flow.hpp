@@ -14,18 +14,19 @@ class FringeFlow {
 
   void start();
   void start_from(const Simulation::GiveField& give);
-  void restore(ByteView scalars, ArraySource& arrays);
+  void restore(ByteView scalars, ArraySource& arrays, Extent extent);
   void repeat(const ShownSizes& shown);
   void excuse_until(Step step);
   void renumber(Step step, double time);
 
   int advance(int signal, std::optional<double> size, bool watched);
+  void await_ghosts();
   void settle();
   void verify() const;
 
   std::optional<Row> take_row();
   Flow flow() const;
-  SimulationState state() const;
+  SimulationState state(Extent extent) const;
 
  private:
   // The precursor comes first.

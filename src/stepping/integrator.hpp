@@ -24,7 +24,7 @@ class Integrator {
   void split_given(const Start& fill, Index first_field = 0);
   // From the case's own velocity.
   void split_built_in(const Start& fill_scalar);
-  void restore(ByteView scalars, ArraySource& arrays);
+  void restore(ByteView scalars, ArraySource& arrays, Extent extent);
   void repeat(const ShownSizes& shown);
   void excuse_until(Step step) { excused_until_ = step; }
   void renumber(Step step, double time);
@@ -49,7 +49,7 @@ class Integrator {
 
   std::optional<Row> take_row();
   Flow flow() const;
-  SimulationState state() const;
+  SimulationState state(Extent extent) const;
 
   const Case settings;
   const Block block;
@@ -77,7 +77,7 @@ class Integrator {
   void stop_in_ground();
   void find_first_pressure();
   void keep_first_pressure();
-  void read_state(ByteView scalars, ArraySource& arrays);
+  void read_state(ByteView scalars, ArraySource& arrays, Extent extent);
   void split_stored(ArraySource& arrays, bool has_p_before);
 
   // Of the numbers that carry the run on.

@@ -56,8 +56,8 @@ void Simulation::start_from(const GiveField& give) {
   state_->with([&](auto& s) { start_given(s, give); });
 }
 
-void Simulation::restore(ByteView scalars, ArraySource& arrays) {
-  state_->with([&](auto& s) { s.restore(scalars, arrays); });
+void Simulation::restore(ByteView scalars, ArraySource& arrays, Extent extent) {
+  state_->with([&](auto& s) { s.restore(scalars, arrays, extent); });
 }
 
 void Simulation::repeat(const ShownSizes& shown) {
@@ -80,6 +80,10 @@ int Simulation::advance_unwatched(int signal) {
   return state_->with([&](auto& s) { return s.advance(signal, std::nullopt, false); });
 }
 
+void Simulation::await_ghosts() {
+  state_->with([](auto& s) { s.await_ghosts(); });
+}
+
 void Simulation::settle() {
   state_->with([](auto& s) { s.settle(); });
 }
@@ -100,8 +104,8 @@ Flow Simulation::flow() const {
   return state_->with([](const auto& s) { return s.flow(); });
 }
 
-SimulationState Simulation::state() const {
-  return state_->with([](const auto& s) { return s.state(); });
+SimulationState Simulation::state(Extent extent) const {
+  return state_->with([&](const auto& s) { return s.state(extent); });
 }
 
 }  // namespace millrace::inline stepping

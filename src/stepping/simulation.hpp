@@ -56,6 +56,10 @@ struct Flow {
   const Flow& or_ambient() const { return ambient != nullptr ? *ambient : *this; }
 };
 
+// A save's state is that of a settled flow, for any layout. An *image* is for the same rank of the
+// same build. It has the ghosts too, so that no other rank takes part in restoring it.
+enum class Extent { save, image };
+
 // Everything that feeds a later step.
 struct SimulationState {
   Bytes scalars;  // single numbers such as the time, not the flow's scalars; alike on every rank
@@ -83,8 +87,7 @@ class Simulation {
   using TakeField = std::function<void(ArraySource&, const Holds&)>;
   using GiveField = std::function<void(const TakeField&, std::string_view prefix)>;
   void start_from(const GiveField& give);
-  // From a state saved on any layout.
-  void restore(ByteView scalars, ArraySource& arrays);
+  void restore(ByteView scalars, ArraySource& arrays, Extent extent = Extent::save);
 
   // Has those steps take those sizes. It may come before a start, and counts for its first step.
   void repeat(const ShownSizes& shown);
@@ -98,8 +101,10 @@ class Simulation {
   // Takes one step, of its own choice unless a size is given, and halves it for as long as it goes
   // wrong twice alike. Rank 0's `signal` is returned on every rank. Throws BlowUp, on every rank.
   int advance(int signal = 0, std::optional<double> size = std::nullopt);
-  // Likewise, but the flow's ghosts are not valid until `settle`. They travel during the next step.
+  // Likewise, but the flow's ghosts are not valid until they are awaited, as `settle` and the next
+  // step do.
   int advance_unwatched(int signal);
+  void await_ghosts();
 
   // Waits for the diagnostics of every step so far. It changes no later bit.
   void settle();
@@ -113,8 +118,8 @@ class Simulation {
 
   const Case& settings() const;  // its own copy
   Flow flow() const;
-  // Only straight after `settle`.
-  SimulationState state() const;
+  // Only straight after `settle`, or for an image, `await_ghosts`.
+  SimulationState state(Extent extent = Extent::save) const;
 
  private:
   struct State;

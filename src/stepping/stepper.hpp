@@ -51,6 +51,15 @@ class Stepper {
   void keep_sums(const BasicView<Real>& array, const FieldKind& kind, bool is_pressure);
   // After anything else has written an array's cells. Its ghosts are then to be filled.
   void take_sums(const BasicView<Real>& array);
+  // The array with its ghosts in x and z, and what follows once something else has written all
+  // that.
+  BasicView<Real> with_ghosts(const BasicView<Real>& array) const {
+    return sums_.of(array).wide_view();
+  }
+  void take_sums_with_ghosts(const BasicView<Real>& array) {
+    ArraySums<Real>& sums = sums_.of(array);
+    block_.team.threads.for_each(block_.grid.ny(), [&](Index j, int) { sums.take_plane(j); });
+  }
   void copy(const BasicView<Real>& from, const BasicView<Real>& to);
   // Reads them all, with their ghosts unless those are on their way. Only this rank takes part.
   void verify(const SplitFields<Real>& fields, const Pressures<Real>& pressures) const;

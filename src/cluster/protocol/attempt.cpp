@@ -23,11 +23,12 @@ MILLRACE_JSON_ENUM(SolverPhase, {SolverPhase::starting, "starting"},
                    {SolverPhase::blown_up, "blown_up"}, {SolverPhase::wrong_bits, "wrong_bits"},
                    {SolverPhase::unreadable, "unreadable"}, {SolverPhase::broken, "broken"},
                    {SolverPhase::crashed, "crashed"})
-MILLRACE_JSON(PauseTimes, settling, set_up, reading, peers, first_step)
+MILLRACE_JSON(PauseTimes, settling, set_up, reading, peers, first_step, copying, shadowed, slowed)
+MILLRACE_JSON(CalledOff, number, lost)
 MILLRACE_JSON(Alarm, step, is_exact, measure)
 MILLRACE_JSON(SolverStatus, phase, reason, suspect, by_damage, alarm, step, seconds_per_step,
               busy_seconds_per_step, send_seconds_per_step, save_error, save_error_step, damage,
-              is_ready, first_step, phases, takeover, pause, awaits_save, timed_save)
+              is_ready, first_step, phases, takeover, called_off, pause, awaits_save, timed_save)
 MILLRACE_JSON(SolverLaunch, assignment, node, storage_folder, key, threads, mesh, is_rehearsal)
 
 // A row's own JSON is what users see, and has no seal.

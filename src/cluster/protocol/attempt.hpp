@@ -44,7 +44,7 @@ struct Assignment {
   Rank rank;
   Case settings;
   Layout layout;
-  std::map<Rank, Address> peers;  // the mesh addresses of Layout::reachable
+  std::map<Rank, Address> peers;  // the present mesh addresses of Layout::reachable
   // Where to begin; with neither, at the case's built-in start.
   std::optional<Manifest> save;   // resume from this
   std::optional<Manifest> start;  // else take the velocity from this, on any grid
@@ -140,7 +140,8 @@ enum class SolverPhase {
   crashed,     // anything else
 };
 
-// Where one rank's seconds went, between its launch or a takeover and its next step.
+// Where one rank's seconds went, between its launch and its first step. A successor gives those of
+// its predecessor, during the takeover.
 struct PauseTimes {
   double settling = 0;  // until every rank had finished what was in flight
   double set_up = 0;
@@ -148,13 +149,15 @@ struct PauseTimes {
   double peers = 0;    // the rest until all could step, which is mostly waiting for them
   double first_step = 0;
   Index bytes_read = 0;  // for the solver's own log
+  double copying = 0;    // the state, for the successor
+  double shadowed = 0;   // for which the job stepped on, while the successor caught up
+  double slowed = 0;     // of those, what its steps would not have taken anyway
 
-  double standstill() const { return settling + set_up + reading + peers; }
+  double standstill() const { return settling + set_up + reading + copying + peers; }
 };
 
-inline constexpr std::array<std::pair<std::string_view, double PauseTimes::*>, 5> kPauseParts{
-    {{"settling", &PauseTimes::settling},
-     {"set-up", &PauseTimes::set_up},
+inline constexpr std::array<std::pair<std::string_view, double PauseTimes::*>, 4> kPauseParts{
+    {{"set-up", &PauseTimes::set_up},
      {"reading", &PauseTimes::reading},
      {"waiting for peers", &PauseTimes::peers},
      {"the first step", &PauseTimes::first_step}}};
@@ -168,6 +171,12 @@ struct Alarm {
   double measure = 0;  // of an inexact alarm: the value that passed its limit
 };
 
+// A takeover that the ranks began, and went on without.
+struct CalledOff {
+  Index number = 0;
+  std::optional<Rank> lost;  // whose successor failed, if that was why
+};
+
 struct SolverStatus {
   SolverPhase phase = SolverPhase::starting;
   std::string reason;
@@ -178,8 +187,9 @@ struct SolverStatus {
   std::optional<Alarm> alarm;  // in the phase `wrong_bits`
   Step step;
   bool is_ready = false;           // a successor has set itself up, and has its connections
-  std::optional<Step> first_step;  // since its beginning or the last takeover, once it steps
-  Index takeover = 0;              // the latest that it has stopped for
+  std::optional<Step> first_step;  // the step that it began from or took over at, once it steps
+  Index takeover = 0;              // the latest that was made; only rank 0 and those that moved say
+  CalledOff called_off;            // the latest; rank 0 only
   PauseTimes pause;                // before `first_step`
   // Over the last few seconds, or 0 before the first steps.
   double seconds_per_step = 0;       // the median

@@ -133,8 +133,6 @@ std::optional<Assignment> assignment_for(const JobSheet& sheet, const Post& post
     assignment.peers[peer] = sheet.meshes().at(peer.value);
   if (seat.is_successor) {
     assignment.predecessor = sheet.meshes().at(seat.rank.value);
-    for (const auto& [peer, address] : head.takeover.successors)
-      if (assignment.peers.contains(peer)) assignment.peers[peer] = address;
     return assignment;
   }
   assignment.gap = head.gap;

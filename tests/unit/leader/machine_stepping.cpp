@@ -45,6 +45,8 @@ void Machines::begin_handover(Team& team, const Takeover& takeover) const {
   team.handover = takeover;
   team.handover_ends = now_ + handover_seconds;
   for (Solver* const solver : team.ranks) {
+    const Rank rank = solver->report.rank;
+    if (rank != Rank(0) && !takeover.successors.contains(rank)) continue;
     solver->report.status.takeover = takeover.number;
     solver->machine->has_news = true;
   }
@@ -67,11 +69,12 @@ bool Machines::hand_over(Team& team, double seconds) {
   const Takeover takeover = *std::exchange(team.handover, std::nullopt);
   team.takeovers = takeover.number;
   ++handovers;
-  for (Solver* const solver : ranks) {
+  for (const auto& [rank, address] : takeover.successors) {
+    Solver* const solver = ranks[rank.value];
     SolverStatus& status = solver->report.status;
     status.first_step = status.step = team.field.step;
     status.takeover = takeover.number;
-    status.pause = {.reading = handover_seconds, .first_step = seconds};
+    status.pause = {.copying = handover_seconds};
     set_phase(*solver, SolverPhase::stepping);
   }
   if (takeover.then_saves) save(team, false);

@@ -16,7 +16,7 @@ TEST(Takeovers, NeedNoSave) {
   EXPECT_EQ(run.status()["nodes"][0], "w0008");
   EXPECT_EQ(run.status()["saved_step"], saved);
   EXPECT_EQ(run.status()["takeovers"][0]["seconds"], run.world.machines.handover_seconds);
-  EXPECT_THAT(run.world.leader().logs(run.job)->dump(), HasSubstr("reading 1.00 s"));
+  EXPECT_THAT(run.world.leader().logs(run.job)->dump(), HasSubstr("copying 1.00 s"));
 }
 
 TEST(Takeovers, AWorkerThatIsToldToStopLeavesASaveBehind) {

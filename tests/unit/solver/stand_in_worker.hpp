@@ -38,19 +38,19 @@ class StandInWorkers {
   }
 
   // Starts successors for `ranks`, whose statuses follow the others', and waits until they are
-  // ready.
-  Takeover plan_takeover(const std::vector<Rank>& ranks) {
+  // ready. `spoil` may change what each is told.
+  Takeover plan_takeover(const std::vector<Rank>& ranks,
+                         const std::function<void(Assignment&)>& spoil = {}) {
     Takeover takeover{++takeovers_};
-    Assignment planned = assignment_;
-    std::map<Rank, Descriptor> listeners;
-    for (const Rank rank : ranks)
-      takeover.successors[rank] = planned.peers[rank] =
-          address_of(listeners[rank] = listen_on({"127.0.0.1", 0}));
-    planned.joined = takeover.number;
     for (const Rank rank : ranks) {
+      Descriptor listener = listen_on({"127.0.0.1", 0});
+      Assignment planned = assignment_;
       planned.rank = rank;
+      planned.joined = takeover.number;
       planned.predecessor = assignment_.peers.at(rank);
-      start(planned, std::move(listeners.at(rank)));
+      takeover.successors[rank] = planned.peers[rank] = address_of(listener);
+      if (spoil) spoil(planned);
+      start(planned, std::move(listener));
     }
     run_until([&] {
       return std::all_of(statuses.end() - std::ssize(ranks), statuses.end(),

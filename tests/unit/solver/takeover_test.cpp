@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
-#include <numeric>
+#include <cmath>
+#include <random>
 
 #include "case/case_file.hpp"
 #include "messages/team.hpp"
@@ -69,7 +70,7 @@ TEST_P(Takeovers, NeedNoSaveAndChangeNoBit) {
   for (const auto& ranks : {std::vector{Rank(4)}, {Rank(0), Rank(1)}, {Rank(0)}})
     workers.make(workers.plan_takeover(ranks));
   EXPECT_TRUE(workers.notices.empty());
-  EXPECT_GT(workers.statuses[0].pause.reading, 0);
+  EXPECT_GT(workers.statuses[0].pause.shadowed, 0);
   EXPECT_EQ(workers.statuses[2].pause.reading, 0);
   expect_the_bits_of_a_calm_run(workers);
 }
@@ -104,41 +105,67 @@ TEST_P(Takeovers, OneWhoseSuccessorHasGoneIsNotBegun) {
   workers.directive.takeover = takeover;
   expect_the_bits_of_a_calm_run(workers);
   EXPECT_EQ(workers.statuses[3].takeover, 0);
+  EXPECT_EQ(workers.statuses[0].called_off.lost, Rank(3));
 }
 
-TEST(HandedState, ALargeArrayPassesWholeOverBothLanes) {
+TEST_P(Takeovers, OfAnyRanksAgainAndAgainChangeNoBit) {
+  StandInWorkers workers(assignment_, folder_.path(), {}, 2);
+  std::mt19937 random(1);
+  for (int round = 0; round < 12; ++round) {
+    std::vector<Rank> ranks;
+    for (Rank rank; rank.value < assignment_.layout.ranks(); ++rank)
+      if (random() % 3 == 0 || rank.value == round / 2) ranks.push_back(rank);
+    workers.make(workers.plan_takeover(ranks));
+  }
+  expect_the_bits_of_a_calm_run(workers);
+}
+
+TEST_P(Takeovers, OneWhoseSuccessorFailsOnTheWayCostsNoStep) {
+  StandInWorkers workers(assignment_, folder_.path());
+  workers.directive.takeover = workers.plan_takeover({Rank(0), Rank(1)}, [](Assignment& planned) {
+    if (planned.rank == Rank(1)) planned.settings.scalars[0].name = "another";
+  });
+  workers.direct();
+  workers.run_until([&] { return workers.statuses[0].called_off.number == 1; });
+  EXPECT_EQ(workers.statuses[0].called_off.lost, Rank(1));
+  workers.call_off();
+  workers.make(workers.plan_takeover({Rank(1)}));
+  expect_the_bits_of_a_calm_run(workers);
+}
+
+TEST_P(Takeovers, ASuccessorThatComputesOtherBitsNeverSteps) {
+  StandInWorkers workers(assignment_, folder_.path());
+  workers.directive.takeover = workers.plan_takeover(
+      {Rank(2)}, [](Assignment& planned) { planned.settings.scalars[0].prandtl *= 1.001; });
+  workers.direct();
+  workers.run_until([&] { return workers.statuses[2].phase > SolverPhase::stepping; });
+  EXPECT_THAT(workers.statuses[2].reason, testing::HasSubstr("other bits"));
+  EXPECT_FALSE(workers.statuses.back().first_step);
+}
+
+TEST(Handovers, ALargeArrayPassesWholeOverBothLanesInLittleMemory) {
   const Box box{{0, 41}, {0, 200}, {0, 300}};
   std::vector<double> values(box.size()), read(box.size());
-  std::iota(values.begin(), values.end(), 1);
+  std::ranges::generate(values, [n = 0.0]() mutable { return std::sin(std::pow(++n, 2)); });
   std::array<Index, kLanes> parts{};
-  std::atomic<Mesh*> giver;
   run_in_process(Layout::of_ranks(2, 1), 1, [&](Team& team) {
-    const HandoverTags tags = new_handover_tags(team.mesh);
+    const HandoverTags tags(team.mesh);
     if (team.rank() == Rank(0)) {
-      giver = &team.mesh;
       const NamedArray array{"u", ConstView::packed(values.data(), box)};
-      EXPECT_THROW(hand_over({}, {&array, 1}, team.mesh, Rank(1), tags), MeshBroken);
+      Successor successor(team.mesh, Rank(1), tags, [] { return true; });
+      successor.give({}, {&array, 1}, team.threads, 0);
+      EXPECT_LT(team.mesh.traffic().peak_buffer_bytes, box.size() * 8 / 4);
       return;
     }
-    HandedState handed(team.mesh, Rank(0), tags);
-    handed.await_note();
+    Predecessor predecessor(team.mesh, Rank(0), tags);
+    predecessor.await_note();
     team.mesh.trace([&](const MeshEvent& event) {
       if (event.kind == MeshEvent::Kind::taken) ++parts.at(static_cast<Index>(lane_of(event.tag)));
     });
-    handed.read("u", View::packed(read.data(), box));
-    giver.load()->abort("done");
+    predecessor.read("u", View::packed(read.data(), box));
   });
   EXPECT_TRUE(read == values);
   EXPECT_THAT(parts, testing::Each(testing::Gt(1)));
-}
-
-TEST(KeptState, RefusesCellsThatTheRankDoesNotHold) {
-  std::vector<double> values{1, 2}, read(3);
-  KeptState kept({{"means", ConstView::packed(values.data(), {{0, 2}, {0, 1}, {0, 1}})}}, {});
-  EXPECT_THROW(kept.read("means", View::packed(read.data(), {{0, 3}, {0, 1}, {0, 1}})),
-               std::runtime_error);
-  kept.read("means", View::packed(read.data(), {{1, 2}, {0, 1}, {0, 1}}));
-  EXPECT_EQ(read[0], 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(

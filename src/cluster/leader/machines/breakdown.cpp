@@ -117,9 +117,7 @@ Json breakdown_view(const Job& job) {
 
 void tell_pause(Cluster& cluster, Job& job) {
   LiveAttempt& run = *job.run;
-  const auto has_said = [&](const SolverStatus& status) {
-    return status.takeover == run.takeovers_done && status.pause.first_step > 0;
-  };
+  const auto has_said = [&](const SolverStatus& status) { return status.pause.first_step > 0; };
   if (run.has_told_pause || !run.first_row_at || !std::ranges::all_of(run.statuses, has_said))
     return;
   run.has_told_pause = true;
@@ -133,19 +131,15 @@ void tell_pause(Cluster& cluster, Job& job) {
       parts.push_back(fmt::format("{} {:.2f} s, and {:.2f} s on {}", name, spread.typical,
                                   spread.most, job.members()[spread.most_by.value].name));
   }
-  std::string whole = "the takeover is over";
-  if (run.takeovers_done == 0) {
+  std::string whole = fmt::format(
+      "the last rank was launched {:.1f} s into the attempt, and the first row came after {:.1f} s",
+      run.launched_at - run.began, *run.first_row_at - run.began);
+  if (job.setbacks > 0 && job.last_row_at != kLongAgo)
     whole = fmt::format(
-        "the last rank was launched {:.1f} s into the attempt, and the first row came after {:.1f} "
-        "s",
-        run.launched_at - run.began, *run.first_row_at - run.began);
-    if (job.setbacks > 0 && job.last_row_at != kLongAgo)
-      whole = fmt::format(
-          "stepping stopped for {:.1f} s: the failure was noticed after {:.1f} s, and choosing "
-          "workers took {:.1f} s; {}",
-          *run.first_row_at - job.last_row_at, job.stopped_at - job.last_row_at,
-          run.began - job.stopped_at, whole);
-  }
+        "stepping stopped for {:.1f} s: the failure was noticed after {:.1f} s, and choosing "
+        "workers took {:.1f} s; {}",
+        *run.first_row_at - job.last_row_at, job.stopped_at - job.last_row_at,
+        run.began - job.stopped_at, whole);
   tell(cluster, job, "pause",
        fmt::format("{}; the median rank, and the slowest: {}", whole, fmt::join(parts, "; ")));
 }

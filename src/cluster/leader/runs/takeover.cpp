@@ -36,9 +36,15 @@ void drop(Cluster& cluster, Job& job, const std::string& why) {
   check_takeover_of(cluster, job, *furthest);
 }
 
+void blame_and_drop(Cluster& cluster, Job& job, const Member& successor, const std::string& fault) {
+  blame(cluster, cluster.workers.at(successor.name), fault);
+  drop(cluster, job, fmt::format("{} could not take over: {}", successor.name, fault));
+}
+
 void complete(Cluster& cluster, Job& job, Step step) {
   LiveAttempt& run = *job.run;
   const PlannedTakeover plan = *plan_in(job.next);
+  PauseTimes longest;
   TakeoverSummary summary{job.progress().attempt, cluster.date, step, {}, {}, plan.cause};
   for (const auto& [rank, successor] : plan.successors) {
     Worker& worker = cluster.workers.at(successor.name);
@@ -53,8 +59,10 @@ void complete(Cluster& cluster, Job& job, Step step) {
     job.placements[rank.value] = {.owner = worker.name()};
     summary.came.insert(worker.name());
     summary.went.insert(predecessor.name());
-    summary.seconds = std::max(summary.seconds, run.successors.at(rank).pause.standstill());
+    const PauseTimes& pause = run.successors.at(rank).pause;
+    if (pause.standstill() >= longest.standstill()) longest = pause;
   }
+  summary.seconds = longest.standstill();
   change_attempt(cluster, job, [&](AttemptRecord& attempt) {
     for (const auto& [rank, successor] : plan.successors) attempt.members[rank.value] = successor;
     attempt.history.back().workers = std::ssize(std::set(run.members.begin(), run.members.end()));
@@ -66,15 +74,18 @@ void complete(Cluster& cluster, Job& job, Step step) {
   if (plan.is_for_speed) charge_pause(cluster, job, summary.seconds);
   if (plan.then_saves) count_loss(job, summary.seconds);
   run.takeovers_done = job.next.attempt->takeovers;
-  run.has_told_pause = false;
   run.saving_in_sight = 0;
   run.unwritable.reset();
   run.advanced_at = run.heeded_at = cluster.now;
   run.placed_as_of = -1;
   place_saves(cluster, job);
   tell(cluster, job, "machine",
-       fmt::format("{} took over from {} at step {}, in {:.1f} s", list_of(summary.came),
-                   list_of(summary.went), step, summary.seconds));
+       fmt::format(
+           "{} took over from {} at step {}, in {:.2f} s: settling {:.2f} s, copying {:.2f} "
+           "s, waiting {:.2f} s; the job stepped on for {:.1f} s meanwhile, and lost {:.2f} "
+           "s of that",
+           list_of(summary.came), list_of(summary.went), step, summary.seconds, longest.settling,
+           longest.copying, longest.peers, longest.shadowed, longest.slowed));
 }
 
 bool must_save_now(const Cluster& cluster, const Job& job) {
@@ -159,13 +170,18 @@ void take_successor_report(Cluster& cluster, const Worker& worker, const Attempt
 void watch_takeover(Cluster& cluster, Job& job) {
   const PlannedTakeover* const plan = plan_in(job.next);
   if (plan == nullptr) return;
+  if (const auto [number, lost] = job.run->statuses.front().called_off;
+      number == job.next.attempt->takeovers) {
+    const Member* const successor = lost ? find(plan->successors, *lost) : nullptr;
+    if (successor == nullptr) return drop(cluster, job, "the job is stopping");
+    return blame_and_drop(cluster, job, *successor,
+                          fault_of(cluster, job, *lost).value_or("the ranks lost touch with it"));
+  }
   std::size_t ready = 0, stepping = 0;
   Step first_step;
   for (const auto& [rank, successor] : plan->successors) {
-    if (const std::optional<std::string> fault = fault_of(cluster, job, rank)) {
-      blame(cluster, cluster.workers.at(successor.name), *fault);
-      return drop(cluster, job, fmt::format("{} could not take over: {}", successor.name, *fault));
-    }
+    if (const std::optional<std::string> fault = fault_of(cluster, job, rank))
+      return blame_and_drop(cluster, job, successor, *fault);
     const SolverStatus* const status = find(job.run->successors, rank);
     if (status == nullptr) continue;
     if (is_ready(job, cluster.workers.at(successor.name), status)) ++ready;
@@ -175,7 +191,8 @@ void watch_takeover(Cluster& cluster, Job& job) {
 
   if (plan->ordered) {
     // The old rank 0 alone has the rows up to that step.
-    if (stepping == plan->successors.size() && computed(job.next, job.log.end()) >= first_step)
+    if (stepping == plan->successors.size() &&
+        (!plan->successors.contains(Rank(0)) || computed(job.next, job.log.end()) >= first_step))
       complete(cluster, job, first_step);
   } else if (is_due_to_stop(job.next)) {
     drop(cluster, job, "the job is stopping");

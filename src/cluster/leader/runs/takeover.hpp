@@ -2,11 +2,12 @@
 // their processes, links and arrays.
 //
 // 1. Planned: each successor sets its solver up and connects, while the job steps on.
-// 2. Ordered, once all are ready: at rank 0's word the ranks stop, and each successor takes its
-//    rank's state straight from the old solver.
+// 2. Ordered, once all are ready: each successor takes its rank's state straight from the old
+// solver,
+//    and catches up with it. The ranks see to that themselves, as solver/run_takeover.cpp says.
 // 3. Done, once the successors step: they become members.
 //
-// The plan can be called off at any time. That costs nothing unless the ranks have stopped for it.
+// The plan can be called off at any time. That costs nothing unless the ranks have changed places.
 #pragma once
 
 #include "cluster/leader/jobs/attempts.hpp"
@@ -23,7 +24,7 @@ void take_successor_report(Cluster& cluster, const Worker& worker, const Attempt
 // Moves the takeover on, or calls it off.
 void watch_takeover(Cluster& cluster, Job& job);
 
-// Ends the attempt if a member has stopped for a takeover that was called off.
+// Ends the attempt if a member has made a takeover that was called off.
 void check_takeover_of(Cluster& cluster, Job& job, const SolverStatus& member);
 
 }  // namespace millrace::leader
