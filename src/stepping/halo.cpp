@@ -33,16 +33,11 @@ HaloFields<Real> halo_fields(const FieldsOf<Real>& fields, const BasicView<Real>
 }
 
 template <class Real>
-void Halo<Real>::Settled::extend(const GhostCoder<Real>& coder, const Message& message) {
-  const auto& streams = coder.streams;
-  const auto add = [&](const void* first, Index& done, Index end) {
-    sum += word_sum(ByteView(static_cast<const std::uint8_t*>(first) + done, end - done));
-    done = end;
-  };
-  const std::uint8_t* first = message.bytes().data();
-  constexpr Index kWord = sizeof(WordSum);
-  add(first, head, (streams.next_byte - first) / kWord * kWord);
-  add(streams.rows, rows, streams.bits / streams.kWordBits * streams.kRowBytes);
+void Halo<Real>::Settled::extend(const GhostCoder<Real>& coder) {
+  for (Index n = 0; const ByteView part : coder.settled()) {
+    const Index end = part.size() / sizeof sum * sizeof sum;
+    sum += word_sum(part.first(end).subspan(std::exchange(bytes[n++], end)));
+  }
 }
 
 template <class Real>
@@ -137,8 +132,7 @@ void Halo<Real>::begin_messages(Range y, int thread) {
     GhostCoder<Real>& coder = neighbour.out.coders[thread];
     Message& message = neighbour.out.messages[thread];
     message = block_.team.mesh.allocate(kHeaderBytes + coder.most_bytes(y.size()));
-    std::memcpy(message.bytes().data(), &y, kHeaderBytes);
-    coder.begin(message.bytes().subspan(kHeaderBytes), y.size());
+    coder.begin_encoding(message.bytes().subspan(kHeaderBytes), y.size());
   }
 }
 
@@ -162,21 +156,24 @@ void Halo<Real>::add_rows(const HaloFields<Real>& fields, Index j, Range rows, i
   for (Neighbour& neighbour : neighbours_) {
     Stream& out = neighbour.out;
     out.coders[thread].encode(fields, j, below);
-    out.settled[thread].extend(out.coders[thread], out.messages[thread]);
+    out.settled[thread].extend(out.coders[thread]);
   }
   for (Index field = kComponents; field < count(); ++field)
     sums_[field]->take_rims(j, wrap_uncut(fields, field, j, own));
 }
 
 template <class Real>
-void Halo<Real>::send_messages(Index chunk, int thread) {
+void Halo<Real>::send_messages(Range y, Index chunk, int thread) {
   for (Neighbour& neighbour : neighbours_) {
     Message& message = neighbour.out.messages[thread];
+    GhostCoder<Real>& coder = neighbour.out.coders[thread];
+    const Index bytes = kHeaderBytes + coder.finish_encoding();
     Settled again;
-    again.extend(neighbour.out.coders[thread], message);
+    again.extend(coder);
     require_same_sum(again.sum, std::exchange(neighbour.out.settled[thread], {}).sum,
                      "ghosts that were being coded");
-    message.shrink(kHeaderBytes + neighbour.out.coders[thread].bytes());
+    std::memcpy(message.bytes().data(), &y, kHeaderBytes);
+    message.shrink(bytes);
     if (neighbour.held.empty())
       block_.team.mesh.send(neighbour.rank, neighbour.out.tag, std::move(message));
     else
@@ -237,7 +234,7 @@ void Halo<Real>::unpack(const HaloFields<Real>& fields, Index arrival, int threa
     const auto& [stream, message, sum] = arrivals_[n];
     if (planes_of(message) != y) continue;
     if (n < arrival) return;
-    stream->coders[thread].begin(message.bytes().subspan(kHeaderBytes), y.size());
+    stream->coders[thread].begin_decoding(message.bytes().subspan(kHeaderBytes));
     streams[together++] = stream;
   }
   for (Index j = y.begin; j < y.end; ++j) {

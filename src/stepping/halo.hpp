@@ -53,7 +53,7 @@ class Halo {
           }
         }
       }
-      send_messages(chunk, thread);
+      send_messages(y, chunk, thread);
     });
   }
   // Waits for as much of the last `send`'s halo as `part`. All must be received before the next.
@@ -73,9 +73,9 @@ class Halo {
   // The parts of a message's code that will not be written again, and their sum.
   struct Settled {
     // Takes in what the coder has written since.
-    void extend(const GhostCoder<Real>& coder, const Message& message);
+    void extend(const GhostCoder<Real>& coder);
 
-    Index head = 0, rows = 0;  // in bytes
+    std::array<Index, 2> bytes{};
     WordSum sum = 0;
   };
   // The messages in one direction.
@@ -112,7 +112,7 @@ class Halo {
   Boxes boxes_towards(Index x, Index z, bool ghosts) const;
   void begin_messages(Range y, int thread);
   void add_rows(const HaloFields<Real>& fields, Index j, Range rows, int thread);
-  void send_messages(Index chunk, int thread);
+  void send_messages(Range y, Index chunk, int thread);
   void send_held();
   void unpack(const HaloFields<Real>& fields, Index arrival, int thread) const;
   // Each returns `filled`, with what it has added.

@@ -23,20 +23,24 @@ namespace hn = hwy::HWY_NAMESPACE;
 template <class Word>
 class BitCursor {
  public:
+  using Streams = BitStreams<Word>;
+  using Tag = hn::CappedTag<Word, Streams::kLanes>;
+  static constexpr Index kPart = hn::MaxLanes(Tag{});
+  static constexpr Index kParts = Streams::kLanes / kPart;
+  using Group = std::array<hn::Vec<Tag>, kParts>;
+
   HWY_INLINE explicit BitCursor(BitStreams<Word>& streams)
       : streams_(streams), rows_(streams.rows), last_row_(streams.last_row), bits_(streams.bits) {}
 
   HWY_INLINE void write_plane(const Word* numbers) {
-    Group open;
-    for (Index n = 0; n < kParts; ++n)
-      open[n] = bits_ > 0 ? hn::LoadU(kTag, row() + n * kPart) : hn::Zero(kTag);
+    Group open = resume_writing();
     for_each_pair([&](std::uint8_t* widths, std::uint8_t& changes) HWY_ATTR {
       const int first = write_group(numbers, widths[0], open);
       const int second = write_group(numbers + Streams::kLanes, widths[1], open);
       changes = static_cast<std::uint8_t>(first | second << 4);
       numbers += 2 * Streams::kLanes;
     });
-    for (Index n = 0; n < kParts; ++n) hn::StoreU(open[n], kTag, row() + n * kPart);
+    pause_writing(open);
   }
 
   // It never reads past the code, whatever the widths say.
@@ -46,62 +50,37 @@ class BitCursor {
       read_group(changes >> 4, widths[1], numbers + Streams::kLanes);
       numbers += 2 * Streams::kLanes;
     });
+    pause();
   }
 
- private:
-  using Streams = BitStreams<Word>;
-  using Tag = hn::CappedTag<Word, Streams::kLanes>;
-  static constexpr Tag kTag{};
-  static constexpr Index kPart = hn::MaxLanes(kTag);
-  static constexpr Index kParts = Streams::kLanes / kPart;
-  static constexpr int kWordBits = Streams::kWordBits;
-  static constexpr Index kWordsAhead = 16 * Streams::kLanes;
-  using Group = std::array<hn::Vec<Tag>, kParts>;
-
-  template <class Visit>
-  HWY_INLINE void for_each_pair(const Visit& visit) {
-    std::uint8_t* changes = streams_.next_byte;
-    std::uint8_t* const end = streams_.widths.data() + streams_.widths.size();
-    for (std::uint8_t* widths = streams_.widths.data(); widths < end; widths += 2) {
-      __builtin_prefetch(row() + kWordsAhead);
-      visit(widths, *changes++);
-    }
-    streams_.next_byte = changes;
-    streams_.bits = bits_;
+  // The rest is for a code that has its own widths. `open` is the row that is being filled.
+  HWY_INLINE Group resume_writing() const {
+    Group open;
+    for (Index n = 0; n < kParts; ++n)
+      open[n] = bits_ > 0 ? hn::LoadU(kTag, row() + n * kPart) : hn::Zero(kTag);
+    return open;
   }
+  HWY_INLINE void pause_writing(const Group& open) {
+    for (Index n = 0; n < kParts; ++n) hn::StoreU(open[n], kTag, row() + n * kPart);
+    pause();
+  }
+  HWY_INLINE void pause() { streams_.bits = bits_; }
+  HWY_INLINE void fetch_ahead() const { __builtin_prefetch(row() + kWordsAhead); }
 
-  // Signs are folded into the lowest bit. Returns the code of the width.
-  HWY_INLINE int write_group(const Word* numbers, std::uint8_t& last_width, Group& open) {
-    Group folded;
-    auto any = hn::Zero(kTag);
+  // With each sign in the lowest bit.
+  static HWY_INLINE Group folded(const Word* numbers) {
+    Group group;
 #pragma GCC unroll 4
     for (Index n = 0; n < kParts; ++n) {
       const auto number = hn::LoadU(kTag, numbers + n * kPart);
-      folded[n] = (number + number) ^ (hn::Zero(kTag) - hn::ShiftRight<kWordBits - 1>(number));
-      any = any | folded[n];
+      group[n] = (number + number) ^ (hn::Zero(kTag) - hn::ShiftRight<kWordBits - 1>(number));
     }
-    const int width = std::bit_width(hn::GetLane(hn::MaxOfLanes(kTag, any)));
-    int code = width - last_width + Streams::kLargestChange;
-    last_width = static_cast<std::uint8_t>(width);
-    if (code < 0 || code >= Streams::kRestated) [[unlikely]] {
-      code = Streams::kRestated;
-      Group restated;
-      restated.fill(hn::Set(kTag, width));
-      put(restated, Streams::kWidthBits, open);
-    }
-    put(folded, width, open);
-    return code;
+    return group;
   }
-
-  HWY_INLINE void read_group(int code, std::uint8_t& last_width, Word* numbers) {
-    int width = last_width + code - Streams::kLargestChange;
-    if (code == Streams::kRestated) [[unlikely]]
-      width = static_cast<int>(hn::GetLane(take(Streams::kWidthBits)[0]));
-    last_width = static_cast<std::uint8_t>(std::clamp(width, 0, kWordBits));
-    const Group folded = take(last_width);
+  static HWY_INLINE void unfold(const Group& group, Word* numbers) {
 #pragma GCC unroll 4
     for (Index n = 0; n < kParts; ++n)
-      hn::StoreU(hn::ShiftRight<1>(folded[n]) ^ (hn::Zero(kTag) - (folded[n] & hn::Set(kTag, 1))),
+      hn::StoreU(hn::ShiftRight<1>(group[n]) ^ (hn::Zero(kTag) - (group[n] & hn::Set(kTag, 1))),
                  kTag, numbers + n * kPart);
   }
 
@@ -134,6 +113,49 @@ class BitCursor {
                          hn::ShiftLeftSame(rest, kWordBits - 1 - used));
     }
     return group;
+  }
+
+ private:
+  static constexpr Tag kTag{};
+  static constexpr int kWordBits = Streams::kWordBits;
+  static constexpr Index kWordsAhead = 16 * Streams::kLanes;
+
+  template <class Visit>
+  HWY_INLINE void for_each_pair(const Visit& visit) {
+    std::uint8_t* changes = streams_.next_byte;
+    std::uint8_t* const end = streams_.widths.data() + streams_.widths.size();
+    for (std::uint8_t* widths = streams_.widths.data(); widths < end; widths += 2) {
+      fetch_ahead();
+      visit(widths, *changes++);
+    }
+    streams_.next_byte = changes;
+  }
+
+  // Returns the code of the width.
+  HWY_INLINE int write_group(const Word* numbers, std::uint8_t& last_width, Group& open) {
+    const Group group = folded(numbers);
+    auto any = hn::Zero(kTag);
+#pragma GCC unroll 4
+    for (Index n = 0; n < kParts; ++n) any = any | group[n];
+    const int width = std::bit_width(hn::GetLane(hn::MaxOfLanes(kTag, any)));
+    int code = width - last_width + Streams::kLargestChange;
+    last_width = static_cast<std::uint8_t>(width);
+    if (code < 0 || code >= Streams::kRestated) [[unlikely]] {
+      code = Streams::kRestated;
+      Group restated;
+      restated.fill(hn::Set(kTag, width));
+      put(restated, Streams::kWidthBits, open);
+    }
+    put(group, width, open);
+    return code;
+  }
+
+  HWY_INLINE void read_group(int code, std::uint8_t& last_width, Word* numbers) {
+    int width = last_width + code - Streams::kLargestChange;
+    if (code == Streams::kRestated) [[unlikely]]
+      width = static_cast<int>(hn::GetLane(take(Streams::kWidthBits)[0]));
+    last_width = static_cast<std::uint8_t>(std::clamp(width, 0, kWordBits));
+    unfold(take(last_width), numbers);
   }
 
   HWY_INLINE int bits_used() const { return static_cast<int>(bits_ & (kWordBits - 1)); }

@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 #include <cstring>
+#include <utility>
 
 #include "base/dispatch.hpp"
 #include "base/rounder.hpp"
@@ -44,16 +45,27 @@ class PlaneCoder {
     for (int field = 0; field < std::ssize(coder.quanta); ++field) {
       const Exponent exponent = choose_exponent(coder, field, sizes_of(at(largest(field))));
       std::memcpy(coder.streams.next_byte, &exponent, sizeof exponent);
-      read_quantum(coder, field);
+      coder.streams.next_byte += sizeof exponent;
+      set_quantum(coder, field, exponent);
     }
     code_lines<true>(coder, below, coder.plan.lines, coder.misses.data());
     std::fill_n(&coder.misses[coder.plan.cells], kLanes, 0);
-    BitCursor(coder.streams).write_plane(coder.misses.data());
+    if constexpr (Coder::kCodesClosely)
+      coder.rice.write_plane(coder.misses.data(), coder.streams);
+    else
+      BitCursor(coder.streams).write_plane(coder.misses.data());
   }
 
   static HWY_FLATTEN void decode(Coder& coder, Fields fields, Index j, const Spacing& below) {
-    for (int field = 0; field < std::ssize(coder.quanta); ++field) read_quantum(coder, field);
-    BitCursor(coder.streams).read_plane(coder.misses.data());
+    for (int field = 0; field < std::ssize(coder.quanta); ++field) {
+      Exponent exponent = 0;
+      read_bytes(coder, &exponent, sizeof exponent);
+      set_quantum(coder, field, exponent);
+    }
+    if constexpr (Coder::kCodesClosely)
+      coder.rice.read_plane(coder.misses.data(), coder.streams, std::to_address(coder.code.end()));
+    else
+      BitCursor(coder.streams).read_plane(coder.misses.data());
     code_lines<false>(coder, below, coder.plan.lines, coder.misses.data());
     GhostMoves<Real> moves(coder.values.data(), j);
     for_each_move(coder.plan,
@@ -104,10 +116,15 @@ class PlaneCoder {
         std::max(scale - coder.plan.roundings[field].bits, Limits::min_exponent));
   }
 
-  static HWY_INLINE void read_quantum(Coder& coder, int field) {
-    Exponent exponent = 0;
-    std::memcpy(&exponent, coder.streams.next_byte, sizeof exponent);
-    coder.streams.next_byte += sizeof exponent;
+  // A code may have been damaged, so this reads nothing past its end.
+  static HWY_INLINE void read_bytes(Coder& coder, void* to, Index count) {
+    std::uint8_t*& next = coder.streams.next_byte;
+    if (std::to_address(coder.code.end()) - next < count) return;
+    std::memcpy(to, next, count);
+    next += count;
+  }
+
+  static HWY_INLINE void set_quantum(Coder& coder, int field, Exponent exponent) {
     coder.quanta[field] = power_of_two(exponent);
     coder.scales[field] = power_of_two(-exponent);
   }
@@ -273,22 +290,6 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace millrace::inline kernels {
-namespace {
-
-template <class Coder>
-Index bytes_before_rows(const Coder& coder, Index planes) {
-  const Index of_plane =
-      std::ssize(coder.streams.widths) / 2 + coder.quanta.size() * sizeof(typename Coder::Exponent);
-  return round_up(planes * of_plane, sizeof(std::uint64_t));
-}
-
-template <class Word>
-Index bytes_of_rows(Index bits) {
-  return (bits / BitStreams<Word>::kWordBits + 1) * BitStreams<Word>::kRowBytes;
-}
-
-}  // namespace
-
 // A vector may be read or written from any place or miss.
 template <class Real>
 GhostCoder<Real>::GhostCoder(const GhostPlan& given)
@@ -298,24 +299,43 @@ GhostCoder<Real>::GhostCoder(const GhostPlan& given)
       history(kHighestOrder * plan.places),
       largest(std::ssize(plan.roundings) * kVectorValues<Real>),
       quanta(plan.roundings.size()),
-      scales(plan.roundings.size()) {
+      scales(plan.roundings.size()),
+      rice(kCodesClosely ? plan.cells : 0) {
   streams.widths.resize(streams.groups_for(plan.cells));
   misses.resize((streams.widths.size() + 1) * kVectorValues<Real>);
 }
 
 template <class Real>
-Index GhostCoder<Real>::most_bytes(Index planes) const {
-  const Index groups = planes * std::ssize(streams.widths);
-  return bytes_before_rows(*this, planes) +
-         bytes_of_rows<Word>(groups * (streams.kWordBits + streams.kWidthBits));
+Index GhostCoder<Real>::most_rows(Index planes) const {
+  const Index bits = streams.kWordBits + (kCodesClosely ? 0 : streams.kWidthBits);
+  return planes * std::ssize(streams.widths) * bits / streams.kWordBits + 1;
 }
 
 template <class Real>
-void GhostCoder<Real>::begin(std::span<std::uint8_t> room, Index planes) {
-  const Index before = bytes_before_rows(*this, planes);
-  code = streams.next_byte = room.data();
-  streams.rows = reinterpret_cast<Word*>(code + before);
-  streams.last_row = (std::ssize(room) - before) / streams.kRowBytes - 1;
+Index GhostCoder<Real>::most_bytes(Index planes) const {
+  const Index of_plane = std::ssize(quanta) * sizeof(Exponent) +
+                         (kCodesClosely ? rice.most_bytes() : std::ssize(streams.widths) / 2);
+  return 2 * sizeof(Index) + most_rows(planes) * streams.kRowBytes + planes * of_plane;
+}
+
+template <class Real>
+void GhostCoder<Real>::begin_encoding(std::span<std::uint8_t> room, Index planes) {
+  begin(room, most_rows(planes));
+}
+
+template <class Real>
+void GhostCoder<Real>::begin_decoding(std::span<std::uint8_t> given) {
+  Index rows = 0;
+  std::memcpy(&rows, given.data(), sizeof rows);
+  begin(given, std::clamp<Index>(rows, 1, (given.size() - sizeof rows) / streams.kRowBytes));
+}
+
+template <class Real>
+void GhostCoder<Real>::begin(std::span<std::uint8_t> given, Index rows) {
+  code = given;
+  streams.rows = reinterpret_cast<Word*>(code.data() + sizeof rows);
+  streams.last_row = rows - 1;
+  first_byte = streams.next_byte = code.data() + sizeof rows + rows * streams.kRowBytes;
   streams.bits = planes_done = 0;
   std::ranges::fill(streams.widths, 0);
   std::ranges::fill(values_below.span(), Real{0});
@@ -323,8 +343,22 @@ void GhostCoder<Real>::begin(std::span<std::uint8_t> room, Index planes) {
 }
 
 template <class Real>
-Index GhostCoder<Real>::bytes() const {
-  return reinterpret_cast<std::uint8_t*>(streams.rows) - code + bytes_of_rows<Word>(streams.bits);
+Index GhostCoder<Real>::finish_encoding() {
+  const Index rows = streams.bits / streams.kWordBits + 1;
+  std::memcpy(code.data(), &rows, sizeof rows);
+  std::uint8_t* const to = code.data() + sizeof rows + rows * streams.kRowBytes;
+  const Index count = streams.next_byte - first_byte;
+  std::memmove(to, std::exchange(first_byte, to), count);
+  streams.next_byte = to + count;
+  std::fill_n(streams.next_byte, sizeof rows, 0);
+  return round_up(streams.next_byte - code.data(), sizeof rows);
+}
+
+template <class Real>
+std::array<ByteView, 2> GhostCoder<Real>::settled() const {
+  return {
+      ByteView(code).subspan(sizeof(Index), streams.bits / streams.kWordBits * streams.kRowBytes),
+      ByteView(first_byte, streams.next_byte)};
 }
 
 template <class Real>

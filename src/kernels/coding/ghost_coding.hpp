@@ -8,8 +8,9 @@
 #include <limits>
 
 #include "base/buffer.hpp"
-#include "kernels/coding/bit_streams.hpp"
+#include "base/bytes.hpp"
 #include "kernels/coding/ghost_plan.hpp"
+#include "kernels/coding/rice_coding.hpp"
 
 namespace millrace::inline kernels {
 
@@ -20,21 +21,26 @@ struct GhostCoder {
   using Exponent = std::conditional_t<sizeof(Real) == 8, std::int16_t, std::int8_t>;
   using Fields = std::span<const BasicView<Real>>;
   static constexpr int kMostBits = std::numeric_limits<Real>::digits - 2;  // as kRounder allows
+  // A double's miss is mostly noise, so a closer code would cost more time than it saves.
+  static constexpr bool kCodesClosely = std::is_same_v<Real, float>;
 
   explicit GhostCoder(const GhostPlan& plan);
 
   // The room for the code of this many planes.
   Index most_bytes(Index planes) const;
-  // `code` is aligned to eight bytes.
-  void begin(std::span<std::uint8_t> code, Index planes);
+  // Each is aligned to eight bytes.
+  void begin_encoding(std::span<std::uint8_t> room, Index planes);
+  void begin_decoding(std::span<std::uint8_t> given);
 
   // `below` has the lengths of the cells in plane j - 1. If a field's values in a plane are not all
   // finite, or are within 2^16 of overflowing, they arrive as zeros. It may read up to three cells
   // past the end of a row.
   void encode(Fields fields, Index j, const Spacing& below);
   void decode(Fields fields, Index j, const Spacing& below);
-  // Of the code so far.
-  Index bytes() const;
+  // Closes the gap in the code, and returns its size, which is a multiple of eight.
+  Index finish_encoding();
+  // The rows and the bytes that will not be written again.
+  std::array<ByteView, 2> settled() const;
 
   const GhostPlan& plan;
   BufferOf<Real> values, values_below;  // as rounded, by place
@@ -44,9 +50,16 @@ struct GhostCoder {
   std::vector<Real> quanta, scales;  // for each field: its quantum, and the reciprocal
   Index planes_done = 0;
 
-  // The code is each plane's exponents and widths, and then the streams' rows.
-  std::uint8_t* code = nullptr;
+  // The code is the count of the streams' rows, those rows, and then the streams' bytes. Among
+  // those, each plane begins with its exponents.
+  std::span<std::uint8_t> code;
+  std::uint8_t* first_byte = nullptr;
   BitStreams<Word> streams;
+  RiceCoder rice;
+
+ private:
+  Index most_rows(Index planes) const;
+  void begin(std::span<std::uint8_t> given, Index rows);
 };
 
 }  // namespace millrace::inline kernels

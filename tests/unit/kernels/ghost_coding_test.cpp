@@ -60,14 +60,15 @@ Ghosts<Real> send(Ghosts<Real> ghosts, int sender_bits = 512, int receiver_bits 
     std::vector<std::uint8_t> code(sender.most_bytes(y.size()));
     const auto pass = [&](GhostCoder<Real>& coder, auto method, Ghosts<Real>& cells, int bits) {
       limit_vector_width(bits);
-      coder.begin(code, y.size());
       const std::array views{cells.view(0), cells.view(1), cells.view(2), cells.view(3)};
       for (Index j = y.begin; j < y.end; ++j) (coder.*method)(views, j, {grid, j});
     };
+    sender.begin_encoding(code, y.size());
     pass(sender, &GhostCoder<Real>::encode, ghosts, sender_bits);
-    code.resize(sender.bytes());
+    code.resize(sender.finish_encoding());
     code.shrink_to_fit();
     arrived.bytes += std::ssize(code);
+    receiver.begin_decoding(code);
     pass(receiver, &GhostCoder<Real>::decode, arrived, receiver_bits);
   }
   limit_vector_width(512);
