@@ -46,9 +46,10 @@ Halo<Real>::Stream::Stream(const Halo& halo, Tag given_tag, Side towards, bool g
       boxes(halo.boxes_towards(towards.x, towards.z, ghosts)),
       side(ghosts ? towards : Side{-towards.x, -towards.z}),
       plan(boxes, side, halo.roundings_, kVectorValues<Real>),
+      past(plan, GhostCoder<Real>::kCodesClosely ? halo.block_.box.y.end : 0),
       messages(halo.block_.team.threads.size()),
       settled(messages.size()) {
-  while (coders.size() < messages.size()) coders.emplace_back(plan);
+  while (coders.size() < messages.size()) coders.emplace_back(plan, past);
 }
 
 template <class Real>

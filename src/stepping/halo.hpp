@@ -86,6 +86,7 @@ class Halo {
     Boxes boxes;
     Side side;  // on which they are ghosts
     GhostPlan plan;
+    PastMisses past;
     std::vector<GhostCoder<Real>> coders;  // for each thread
     std::vector<Message> messages;         // likewise, while they are written
     std::vector<Settled> settled;          // of each

@@ -21,7 +21,11 @@ constexpr double kBlendSeconds = 1e-9;  // for each field of a cell
 template <class Real>
 constexpr double kShareOfTime = std::is_same_v<Real, float> ? 0.55 : 1;
 template <class Real>
-constexpr double kGhostBytes = std::is_same_v<Real, float> ? 1.0 : 3.8;
+constexpr double kGhostBytes = std::is_same_v<Real, float> ? 0.75 : 3.8;
+// Of memory, at both ends: the message, and what the coder keeps of the last one.
+template <class Real>
+constexpr double kKeptGhostBytes =
+    2 * (kGhostBytes<Real> + (GhostCoder<Real>::kCodesClosely ? PastMisses::kBytesOfMiss : 0));
 // Of the stages' time.
 constexpr double kShareOfScalar = 0.4;
 constexpr double kShareOfForces = 0.25;
@@ -151,7 +155,7 @@ StepWork work_in(const Case& settings, const Layout& layout) {
           .exchanges = solves * (std::min(neighbours, 1.0) + solve.exchanges),
           .memory_bytes = sizeof(Real) * (arrays * Field<Real>::values_for(block) +
                                           sheets * kComponents * swept.largest_sheet) +
-                          2 * ghosts * kGhostBytes<Real> + solve.memory_bytes +
+                          ghosts * kKeptGhostBytes<Real> + solve.memory_bytes +
                           bytes_of_ground(settings),
           .state_bytes = points * saved_bytes_per_point(settings)};
 }

@@ -50,10 +50,15 @@ class PlaneCoder {
     }
     code_lines<true>(coder, below, coder.plan.lines, coder.misses.data());
     std::fill_n(&coder.misses[coder.plan.cells], kLanes, 0);
-    if constexpr (Coder::kCodesClosely)
+    if constexpr (Coder::kCodesClosely) {
+      const bool has_weights = coder.recall.is_due();
+      coder.recall.encode(coder.misses.data(), j, coder.quanta);
+      std::uint8_t*& next = coder.streams.next_byte;
+      if (has_weights) next = std::ranges::copy(coder.recall.weights, next).out;
       coder.rice.write_plane(coder.misses.data(), coder.streams);
-    else
+    } else {
       BitCursor(coder.streams).write_plane(coder.misses.data());
+    }
   }
 
   static HWY_FLATTEN void decode(Coder& coder, Fields fields, Index j, const Spacing& below) {
@@ -62,10 +67,14 @@ class PlaneCoder {
       read_bytes(coder, &exponent, sizeof exponent);
       set_quantum(coder, field, exponent);
     }
-    if constexpr (Coder::kCodesClosely)
+    if constexpr (Coder::kCodesClosely) {
+      if (coder.recall.is_due())
+        read_bytes(coder, coder.recall.weights.data(), std::ssize(coder.recall.weights));
       coder.rice.read_plane(coder.misses.data(), coder.streams, std::to_address(coder.code.end()));
-    else
+      coder.recall.decode(coder.misses.data(), j, coder.quanta);
+    } else {
       BitCursor(coder.streams).read_plane(coder.misses.data());
+    }
     code_lines<false>(coder, below, coder.plan.lines, coder.misses.data());
     GhostMoves<Real> moves(coder.values.data(), j);
     for_each_move(coder.plan,
@@ -120,7 +129,7 @@ class PlaneCoder {
   static HWY_INLINE void read_bytes(Coder& coder, void* to, Index count) {
     std::uint8_t*& next = coder.streams.next_byte;
     if (std::to_address(coder.code.end()) - next < count) return;
-    std::memcpy(to, next, count);
+    std::copy_n(next, count, static_cast<std::uint8_t*>(to));
     next += count;
   }
 
@@ -292,7 +301,7 @@ HWY_AFTER_NAMESPACE();
 namespace millrace::inline kernels {
 // A vector may be read or written from any place or miss.
 template <class Real>
-GhostCoder<Real>::GhostCoder(const GhostPlan& given)
+GhostCoder<Real>::GhostCoder(const GhostPlan& given, PastMisses& past)
     : plan(given),
       values(plan.places + kVectorValues<Real>),
       values_below(plan.places + kVectorValues<Real>),
@@ -300,6 +309,7 @@ GhostCoder<Real>::GhostCoder(const GhostPlan& given)
       largest(std::ssize(plan.roundings) * kVectorValues<Real>),
       quanta(plan.roundings.size()),
       scales(plan.roundings.size()),
+      recall(kCodesClosely ? GhostRecall(plan, past) : GhostRecall()),
       rice(kCodesClosely ? plan.cells : 0) {
   streams.widths.resize(streams.groups_for(plan.cells));
   misses.resize((streams.widths.size() + 1) * kVectorValues<Real>);
@@ -314,7 +324,8 @@ Index GhostCoder<Real>::most_rows(Index planes) const {
 template <class Real>
 Index GhostCoder<Real>::most_bytes(Index planes) const {
   const Index of_plane = std::ssize(quanta) * sizeof(Exponent) +
-                         (kCodesClosely ? rice.most_bytes() : std::ssize(streams.widths) / 2);
+                         (kCodesClosely ? std::ssize(recall.weights) + rice.most_bytes()
+                                        : std::ssize(streams.widths) / 2);
   return 2 * sizeof(Index) + most_rows(planes) * streams.kRowBytes + planes * of_plane;
 }
 
@@ -337,6 +348,7 @@ void GhostCoder<Real>::begin(std::span<std::uint8_t> given, Index rows) {
   streams.last_row = rows - 1;
   first_byte = streams.next_byte = code.data() + sizeof rows + rows * streams.kRowBytes;
   streams.bits = planes_done = 0;
+  recall.begin();
   std::ranges::fill(streams.widths, 0);
   std::ranges::fill(values_below.span(), Real{0});
   std::ranges::fill(history.span(), Real{0});

@@ -10,6 +10,7 @@
 #include "base/buffer.hpp"
 #include "base/bytes.hpp"
 #include "kernels/coding/ghost_plan.hpp"
+#include "kernels/coding/ghost_recall.hpp"
 #include "kernels/coding/rice_coding.hpp"
 
 namespace millrace::inline kernels {
@@ -24,7 +25,8 @@ struct GhostCoder {
   // A double's miss is mostly noise, so a closer code would cost more time than it saves.
   static constexpr bool kCodesClosely = std::is_same_v<Real, float>;
 
-  explicit GhostCoder(const GhostPlan& plan);
+  // Every message in one direction must pass once through coders with that end's `past`.
+  GhostCoder(const GhostPlan& plan, PastMisses& past);
 
   // The room for the code of this many planes.
   Index most_bytes(Index planes) const;
@@ -51,10 +53,11 @@ struct GhostCoder {
   Index planes_done = 0;
 
   // The code is the count of the streams' rows, those rows, and then the streams' bytes. Among
-  // those, each plane begins with its exponents.
+  // those, each plane begins with its exponents, and any new weights for `recall`.
   std::span<std::uint8_t> code;
   std::uint8_t* first_byte = nullptr;
   BitStreams<Word> streams;
+  GhostRecall recall;
   RiceCoder rice;
 
  private:

@@ -16,6 +16,11 @@ constexpr Index kMostInPatch = kDroppedAcrossX.size() * kDroppedAcrossZ.size();
 // For a line with no layer nearer the cut, with one, and with two.
 constexpr std::array<std::array<double, 2>, 3> kNearerWeights{{{0, 0}, {0.96, 0}, {1.8, -0.82}}};
 
+int predictor_for(int bits, int first) {
+  while (bits < kDifferences[first].least_bits) ++first;
+  return first;
+}
+
 void add_line(GhostPlan& plan, std::vector<GhostLine>& lines, GhostLine line, Index vector_values) {
   if (line.count() == 0) return;
   line.place = plan.places;
@@ -33,8 +38,10 @@ class FacePlanner {
     // Continuity needs all four of a cell's faces in x and z to be in the message.
     const Box& v = boxes_[kV];
     const Box closed{v.y, {v.z.begin, boxes_[kW].z.end - 1}, {v.x.begin, boxes_[kU].x.end - 1}};
-    add(across_x() ? GhostLine{kV, {closed.z.end, v.z.end}, closed.x}
-                   : GhostLine{kV, closed.z, {closed.x.end, v.x.end}});
+    GhostLine last_cells = across_x() ? GhostLine{kV, {closed.z.end, v.z.end}, closed.x}
+                                      : GhostLine{kV, closed.z, {closed.x.end, v.x.end}};
+    last_cells.predictor = predictor_for(plan_.roundings[kU].bits, 0);
+    add(last_cells);
 
     std::vector<GhostLine> closed_lines;
     for (Index layer = 0; layer < std::ssize(kDroppedAcrossX); ++layer) {
@@ -60,12 +67,15 @@ class FacePlanner {
   GhostLine line_of(int field, Index layer) const {
     const int dropped = std::max(
         (across_x() ? kDroppedAcrossX : kDroppedAcrossZ)[layer] - plan_.roundings[field].kept, 0);
-    GhostLine line{field, boxes_[field].z, boxes_[field].x, 0, std::ldexp(1.0, dropped), 1};
+    GhostLine line{field,
+                   boxes_[field].z,
+                   boxes_[field].x,
+                   0,
+                   std::ldexp(1.0, dropped),
+                   predictor_for(plan_.roundings[kU].bits - dropped, kFirstForRow)};
     Range& across = across_x() ? line.x : line.z;
     const Index at = side_.x + side_.z > 0 ? across.begin + layer : across.end - 1 - layer;
     across = {at, at + 1};
-    while (plan_.roundings[kU].bits - dropped < kDifferences[line.predictor].least_bits)
-      ++line.predictor;
     return line;
   }
 
@@ -129,7 +139,9 @@ GhostPlan::GhostPlan(std::span<const Box> boxes, Side side, std::span<const Roun
   }
   std::vector<GhostLine> patches;
   for (int field = 0; field < std::ssize(boxes); ++field)
-    add_line(*this, patches, {field, boxes[field].z, boxes[field].x}, vector_values);
+    add_line(*this, patches,
+             {field, boxes[field].z, boxes[field].x, 0, 1, predictor_for(roundings[kU].bits, 0)},
+             vector_values);
   lines = std::move(patches);
 }
 

@@ -37,14 +37,17 @@ struct Differences {
   std::array<int, kShapes> along{};
   int least_bits = 0;  // of a layer that they suit
 };
-// The first is for a patch, whose cells are not in a row.
+// The first two are for a patch, whose cells are not in a row. Float takes lower orders than its
+// bits alone would suit, since ghost_recall.hpp removes much of the signal but none of the noise.
 inline constexpr std::array kDifferences{
-    Differences{7, {0.85, 0.8, 0.75, 0.7, 0.65, 0.6}},
-    Differences{7, {0.85, 0.8, 0.7, 0.6, 0.55, 0.5}, {0, 1, 1, 2, 2, 3}, 18},
-    Differences{5, {0.9, 0.8, 0.7, 0.65, 0.6, 0.55}, {0, 1, 1, 2, 2, 2}, 16},
-    Differences{4, {0.85, 0.8, 0.7, 0.7, 0.55, 0.5}, {0, 1, 1, 1, 2, 2}, 14},
-    Differences{3, {0.9, 0.9, 0.8, 0.7, 0.65, 0.6}, {0, 0, 0, 1, 1, 1}, 11},
-    Differences{2, {0.9, 0.9, 0.9, 0.75, 0.7, 0.6}, {0, 0, 0, 1, 1, 1}, 0}};
+    Differences{7, {0.85, 0.8, 0.75, 0.7, 0.65, 0.6}, {}, 23},
+    Differences{5, {0.9, 0.8, 0.7, 0.65, 0.6, 0.55}, {}, 0},
+    Differences{7, {0.85, 0.8, 0.7, 0.6, 0.55, 0.5}, {0, 1, 1, 2, 2, 3}, 23},
+    Differences{5, {0.9, 0.8, 0.7, 0.6, 0.55, 0.5}, {0, 1, 1, 1, 1, 2}, 18},
+    Differences{3, {0.95, 0.9, 0.8, 0.7, 0.65, 0.6}, {0, 1, 1, 1, 1, 1}, 16},
+    Differences{2, {0.95, 0.9, 0.85, 0.75, 0.7, 0.65}, {0, 0, 0, 1, 1, 1}, 14},
+    Differences{2, {0.9, 0.85, 0.8, 0.7, 0.7, 0.65}, {}, 0}};
+inline constexpr int kFirstForRow = 2;
 inline constexpr int kHighestOrder = std::ranges::max(kDifferences, {}, &Differences::in_y).in_y;
 // In place of an index into those, for a line of v that follows from the plane below.
 inline constexpr int kByContinuity = kDifferences.size();

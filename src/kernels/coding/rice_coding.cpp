@@ -24,6 +24,7 @@ using Streams = RiceCoder::Streams;
 using Cursor = BitCursor<Word>;
 
 constexpr Index kGroup = Streams::kLanes;
+constexpr Index kPair = 2 * kGroup;
 constexpr int kWidest = Streams::kWordBits - 1;
 // So few parts are not worth another level.
 constexpr Index kFewParts = 4;
@@ -32,14 +33,94 @@ constexpr Cursor::Tag kWords{};
 constexpr hn::RebindToSigned<Cursor::Tag> kSigned{};
 constexpr hn::Rebind<Byte, Cursor::Tag> kBytes{};
 
-// The group's high parts then add up to less than 32.
-HWY_INLINE int width_for(const Cursor::Group& folded) {
-  constexpr Word kHuge = Word{1} << 26;  // a group of these can still be summed
+template <class V>
+HWY_INLINE Word total_of(V sums) {
+  constexpr Index kLanes = hn::MaxLanes(hn::DFromV<V>());
+  if constexpr (kLanes == 1) {
+    return hn::GetLane(sums);
+  } else {
+    const hn::Half<hn::DFromV<V>> half;
+    return total_of(LowerHalf(half, sums) + UpperHalf(half, sums));
+  }
+}
+
+// For one group or two. Their high parts then have a mean below 2.
+template <std::size_t Count>
+HWY_INLINE int width_for(const std::array<Cursor::Group, Count>& folded) {
+  constexpr Word kHuge = Word{1} << 25;  // two groups of these can still be summed
+  constexpr Word kNumbers = Count * kGroup;
   auto sums = hn::Zero(kWords);
+#pragma GCC unroll 8
+  for (const Cursor::Group& group : folded)
 #pragma GCC unroll 4
-  for (const auto& part : folded) sums = sums + hn::Min(part, hn::Set(kWords, kHuge));
-  const Word sum = hn::GetLane(hn::SumOfLanes(kWords, sums));
-  return sum >= kHuge ? kWidest : static_cast<int>(std::bit_width((sum + 8) / 32));
+    for (const auto& part : group) sums = sums + hn::Min(part, hn::Set(kWords, kHuge));
+  const Word sum = total_of(sums);
+  if (sum >= kHuge) [[unlikely]]
+    return kWidest;
+  return std::bit_width((sum + kNumbers / 2) / kNumbers | 1) - 1;
+}
+
+// Two narrow groups go as one of twice the width. Returns the width.
+template <std::size_t Count>
+HWY_INLINE int write_groups(const Word* numbers, Byte* high, Cursor& cursor, Cursor::Group& open) {
+  std::array<Cursor::Group, Count> groups;
+#pragma GCC unroll 2
+  for (std::size_t n = 0; n < Count; ++n) groups[n] = Cursor::folded(numbers + n * kGroup);
+  const int width = width_for(groups);
+  const auto low_bits = hn::Set(kWords, (Word{1} << width) - 1);
+#pragma GCC unroll 2
+  for (Cursor::Group& group : groups)
+#pragma GCC unroll 4
+    for (auto& part : group) {
+      hn::StoreU(hn::U8FromU32(hn::ShiftRightSame(part, width)), kBytes, high);
+      high += Cursor::kPart;
+      part = part & low_bits;
+    }
+  cursor.fetch_ahead();
+  if (Count == 2 && 2 * width < kWidest) [[likely]] {
+#pragma GCC unroll 4
+    for (Index n = 0; n < Cursor::kParts; ++n)
+      groups[0][n] = groups[0][n] | hn::ShiftLeftSame(groups.back()[n], width);
+    cursor.put(groups[0], 2 * width, open);
+  } else {
+#pragma GCC unroll 2
+    for (const Cursor::Group& group : groups) cursor.put(group, width, open);
+  }
+  return width;
+}
+
+template <std::size_t Count>
+HWY_INLINE void read_groups(Word* numbers, const Byte* high, int width, Cursor& cursor) {
+  std::array<Cursor::Group, Count> groups;
+  cursor.fetch_ahead();
+  if (Count == 2 && 2 * width < kWidest) [[likely]] {
+    groups[0] = cursor.take(2 * width);
+#pragma GCC unroll 4
+    for (Index n = 0; n < Cursor::kParts; ++n) {
+      groups.back()[n] = hn::ShiftRightSame(groups[0][n], width);
+      groups[0][n] = groups[0][n] & hn::Set(kWords, (Word{1} << width) - 1);
+    }
+  } else {
+#pragma GCC unroll 2
+    for (Cursor::Group& group : groups) group = cursor.take(width);
+  }
+#pragma GCC unroll 2
+  for (Cursor::Group& group : groups) {
+#pragma GCC unroll 4
+    for (auto& part : group) {
+      const auto above = hn::BitCast(kWords, hn::PromoteTo(kSigned, hn::LoadU(kBytes, high)));
+      part = part | hn::ShiftLeftSame(above, width);
+      high += Cursor::kPart;
+    }
+    Cursor::unfold(group, std::exchange(numbers, numbers + kGroup));
+  }
+}
+
+// Calls body(the count of groups that share a width, that width's number).
+HWY_INLINE void for_each_pair(Index count, const auto& body) {
+  const Index pairs = ceil_div(count, kGroup) / 2;
+  for (Index n = 0; n < pairs; ++n) body(std::integral_constant<std::size_t, 2>(), n);
+  if (pairs * kPair < count) body(std::integral_constant<std::size_t, 1>(), pairs);
 }
 
 HWY_INLINE Byte* write_levels(Byte* parts, Index count, Byte* code) {
@@ -86,49 +167,32 @@ HWY_INLINE const Byte* read_levels(Byte* parts, Byte* spare, Index count, Byte*&
 }
 
 HWY_FLATTEN void write_rice(const Word* numbers, Index count, Streams& streams, Byte* parts) {
-  const Index groups = ceil_div(count, kGroup);
   // The widths' changes come first, since the last group writes past its numbers.
-  Byte* high = parts + groups;
+  const Index changes = ceil_div(count, kPair);
   Byte* const widths = streams.widths.data();
   Cursor cursor(streams);
   Cursor::Group open = cursor.resume_writing();
-  for (Index group = 0; group < groups; ++group, numbers += kGroup, high += kGroup) {
-    Cursor::Group folded = Cursor::folded(numbers);
-    const int width = width_for(folded);
-    const int change = width - std::exchange(widths[group], width);
-    parts[group] = static_cast<Byte>(2 * change ^ change >> 31);
-#pragma GCC unroll 4
-    for (Index n = 0; n < Cursor::kParts; ++n) {
-      hn::StoreU(hn::U8FromU32(hn::ShiftRightSame(folded[n], width)), kBytes,
-                 high + n * Cursor::kPart);
-      folded[n] = folded[n] & hn::Set(kWords, (Word{1} << width) - 1);
-    }
-    cursor.fetch_ahead();
-    cursor.put(folded, width, open);
-  }
+  for_each_pair(count, [&](auto groups, Index n) HWY_ATTR {
+    const int width =
+        write_groups<groups>(numbers + n * kPair, parts + changes + n * kPair, cursor, open);
+    const int change = width - std::exchange(widths[n], width);
+    parts[n] = static_cast<Byte>(2 * change ^ change >> 31);
+  });
   cursor.pause_writing(open);
-  streams.next_byte = write_levels(parts, groups + count, streams.next_byte);
+  streams.next_byte = write_levels(parts, changes + count, streams.next_byte);
 }
 
 HWY_FLATTEN void read_rice(Word* numbers, Index count, Streams& streams, const Byte* end,
                            Byte* room, Byte* spare) {
-  const Index groups = ceil_div(count, kGroup);
-  const Byte* const parts = read_levels(room, spare, groups + count, streams.next_byte, end);
-  const Byte* high = parts + groups;
+  const Index changes = ceil_div(count, kPair);
+  const Byte* const parts = read_levels(room, spare, changes + count, streams.next_byte, end);
   Byte* const widths = streams.widths.data();
   Cursor cursor(streams);
-  for (Index group = 0; group < groups; ++group, numbers += kGroup, high += kGroup) {
-    const int width = (widths[group] + (parts[group] >> 1 ^ -(parts[group] & 1))) & kWidest;
-    widths[group] = static_cast<Byte>(width);
-    cursor.fetch_ahead();
-    Cursor::Group folded = cursor.take(width);
-#pragma GCC unroll 4
-    for (Index n = 0; n < Cursor::kParts; ++n) {
-      const auto part = hn::PromoteTo(kSigned, hn::LoadU(kBytes, high + n * Cursor::kPart));
-      folded[n] = folded[n] | hn::ShiftLeftSame(hn::BitCast(kWords, part), width);
-    }
-    Cursor::unfold(folded, numbers);
-  }
+  for_each_pair(count, [&](auto groups, Index n) HWY_ATTR {
+    const int width = (widths[n] + (parts[n] >> 1 ^ -(parts[n] & 1))) & kWidest;
+    widths[n] = static_cast<Byte>(width);
+    read_groups<groups>(numbers + n * kPair, parts + changes + n * kPair, width, cursor);
+  });
   cursor.pause();
 }
 
@@ -139,9 +203,10 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace millrace::inline kernels {
 
+using HWY_STATIC_DISPATCH(kBytesMoved);
+
 RiceCoder::RiceCoder(Index count) : count_(count) {
-  const Index groups = ceil_div(count, Streams::kLanes);
-  for (auto& parts : parts_) parts.resize(groups + (groups + 2) * Streams::kLanes);
+  for (auto& parts : parts_) parts.resize(count + count / Streams::kLanes + 2 * kBytesMoved);
 }
 
 void RiceCoder::write_plane(const Word* numbers, Streams& streams) {

@@ -1,8 +1,8 @@
 // Rice's code for planes of signed numbers, arranged so that vectors can write and read it.
 //
-// Signs are folded into the lowest bit. The low bits of a group of numbers then go into BitStreams,
-// in a width that suits the group's mean. What is left of a number, its *high part*, is mostly 0, 1
-// or 2. The changes of the widths from the plane below are further high parts.
+// Signs are folded into the lowest bit. The low bits of two groups of numbers then go into
+// BitStreams, in a width that suits their mean. What is left of a number, its *high part*, is
+// mostly 0, 1 or 2. The changes of the widths from the plane below are further high parts.
 //
 // A plane's high parts go among the streams' bytes, in unary and by *levels*. Level 0 has a bit for
 // each, which says whether it exceeds 0. Level 1 says which of those exceed 1, and so on. The count

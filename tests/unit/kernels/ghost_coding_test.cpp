@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/vector_width.hpp"
+#include "base/wrong_bits.hpp"
 
 namespace millrace {
 namespace {
@@ -45,34 +46,48 @@ struct Ghosts {
   Index bytes = 0;  // that they took to arrive
 };
 
+// Both ends of the messages in one direction.
 template <class Real>
-Ghosts<Real> send(Ghosts<Real> ghosts, int sender_bits = 512, int receiver_bits = 512,
-                  Index chunks = 1) {
-  const std::vector roundings(4, Rounding{ghosts.bits});
-  const GhostPlan plan(ghosts.boxes, ghosts.side, roundings, kVectorValues<Real>);
-  const Grid grid{1, 1, 8, 8, tanh_faces(32, 2.5)};  // with planes of every shape
-  GhostCoder<Real> sender(plan);
-  GhostCoder<Real> receiver(plan);
-  Ghosts<Real> arrived = ghosts;
-  arrived.for_each_cell([&](int n, Index j, Index k, Index i) { arrived.view(n)(j, k, i) = NAN; });
-  for (Index chunk = 0; chunk < chunks; ++chunk) {
-    const Range y = ghosts.boxes[0].y.part(chunk, chunks);
-    std::vector<std::uint8_t> code(sender.most_bytes(y.size()));
-    const auto pass = [&](GhostCoder<Real>& coder, auto method, Ghosts<Real>& cells, int bits) {
-      limit_vector_width(bits);
-      const std::array views{cells.view(0), cells.view(1), cells.view(2), cells.view(3)};
-      for (Index j = y.begin; j < y.end; ++j) (coder.*method)(views, j, {grid, j});
-    };
-    sender.begin_encoding(code, y.size());
-    pass(sender, &GhostCoder<Real>::encode, ghosts, sender_bits);
-    code.resize(sender.finish_encoding());
-    code.shrink_to_fit();
-    arrived.bytes += std::ssize(code);
-    receiver.begin_decoding(code);
-    pass(receiver, &GhostCoder<Real>::decode, arrived, receiver_bits);
+struct Link {
+  explicit Link(const Ghosts<Real>& like)
+      : plan(like.boxes, like.side, std::vector(4, Rounding{like.bits}), kVectorValues<Real>),
+        of_sender(plan, like.boxes[0].y.end),
+        of_receiver(plan, like.boxes[0].y.end) {}
+
+  Ghosts<Real> send(Ghosts<Real> ghosts, int sender_bits = 512, int receiver_bits = 512,
+                    Index chunks = 1) {
+    const Grid grid{1, 1, 8, 8, tanh_faces(32, 2.5)};  // with planes of every shape
+    Ghosts<Real> arrived = ghosts;
+    arrived.for_each_cell(
+        [&](int n, Index j, Index k, Index i) { arrived.view(n)(j, k, i) = NAN; });
+    for (Index chunk = 0; chunk < chunks; ++chunk) {
+      const Range y = ghosts.boxes[0].y.part(chunk, chunks);
+      const auto pass = [&](GhostCoder<Real>& coder, auto method, Ghosts<Real>& cells, int bits) {
+        limit_vector_width(bits);
+        const std::array views{cells.view(0), cells.view(1), cells.view(2), cells.view(3)};
+        for (Index j = y.begin; j < y.end; ++j) (coder.*method)(views, j, {grid, j});
+      };
+      std::vector<std::uint8_t> code(sender.most_bytes(y.size()));
+      sender.begin_encoding(code, y.size());
+      pass(sender, &GhostCoder<Real>::encode, ghosts, sender_bits);
+      code.resize(sender.finish_encoding());
+      code.shrink_to_fit();
+      arrived.bytes += std::ssize(code);
+      receiver.begin_decoding(code);
+      pass(receiver, &GhostCoder<Real>::decode, arrived, receiver_bits);
+    }
+    limit_vector_width(512);
+    return arrived;
   }
-  limit_vector_width(512);
-  return arrived;
+
+  GhostPlan plan;
+  PastMisses of_sender, of_receiver;
+  GhostCoder<Real> sender{plan, of_sender}, receiver{plan, of_receiver};
+};
+
+template <class Real>
+Ghosts<Real> send(const Ghosts<Real>& ghosts, int sender_bits = 512, int receiver_bits = 512) {
+  return Link(ghosts).send(ghosts, sender_bits, receiver_bits);
 }
 
 // Layers of cells between this one and the block.
@@ -105,7 +120,17 @@ TYPED_TEST(GhostCoding, AnyValuesArriveWithinTheirLayersQuantumHoweverTheyAreSen
                         return size(n, j) * std::uniform_real_distribution(-0.99, 0.99)(random);
                       });
     sent.bits -= static_cast<int>(draw(0, 5));
-    Ghosts<Real> arrived = send(sent, 64 << draw(0, 3), 64 << draw(0, 3), draw(1, 3));
+    // Messages before it may be much like it, or of a wholly other size.
+    Link link(sent);
+    for (Index earlier = draw(0, 3); earlier > 0; --earlier) {
+      Ghosts<Real> other = sent;
+      const int exponent = draw(0, 1) == 0 ? 0 : static_cast<int>(draw(-60, 60));
+      for (std::vector<Real>& values : other.values)
+        for (Real& value : values) value = std::ldexp(value * draw(90, 110) / 100, exponent);
+      const auto got = link.send(other, 64 << draw(0, 3), 64 << draw(0, 3), draw(1, 3));
+      ASSERT_EQ(got.values, send(other).values) << trial;
+    }
+    Ghosts<Real> arrived = link.send(sent, 64 << draw(0, 3), 64 << draw(0, 3), draw(1, 3));
     ASSERT_EQ(arrived.values, send(sent).values) << trial;
     const double of_first_layer = std::ldexp(1.0, -sent.bits - 1);
     double worst = 0;
@@ -145,6 +170,36 @@ TYPED_TEST(GhostCoding, AFluidAtRestTakesUnderABitAValue) {
   const Ghosts<TypeParam> arrived = send(zero);
   EXPECT_EQ(arrived.values, zero.values);
   EXPECT_LT(8 * arrived.bytes, 4 * zero.boxes[0].size());
+}
+
+// Noise that is carried along x by one cell in each message.
+Ghosts<float> drifting_noise(Index time) {
+  Ghosts<float> ghosts({{0, 32}, {0, 96}, {0, 96}}, {0, -1}, 3,
+                       [&](int n, Index j, Index k, Index i) {
+                         std::mt19937 random(((n * 32 + j) * 4 - k) * 200 + i - time);
+                         return std::uniform_real_distribution(-0.99, 0.99)(random);
+                       });
+  ghosts.bits = 19;
+  return ghosts;
+}
+
+TEST(GhostRecall, WhatTheLastMessageHeldCostsLess) {
+  Link link(drifting_noise(0));
+  const Index first = link.send(drifting_noise(0)).bytes;
+  EXPECT_LT(link.send(drifting_noise(1)).bytes, 0.85 * first);
+}
+
+TEST(GhostRecall, EitherEndNoticesAnyFlipInWhatItKeeps) {
+  std::mt19937 random(2);
+  const Ghosts<float> ghosts = drifting_noise(0);
+  for (int trial = 0; trial < 100; ++trial) {
+    Link link(ghosts);
+    link.send(ghosts);
+    PastMisses& past = trial % 2 == 0 ? link.of_sender : link.of_receiver;
+    float& word = past.of_plane(random() % 32)[random() % past.pitch()];
+    word = std::bit_cast<float>(std::bit_cast<std::uint32_t>(word) ^ 1U << random() % 32);
+    EXPECT_THROW(link.send(ghosts), WrongBits) << trial;
+  }
 }
 
 }  // namespace
