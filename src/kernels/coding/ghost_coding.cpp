@@ -116,6 +116,8 @@ class PlaneCoder {
     const auto biased =
         hn::GetLane(hn::MaxOfLanes(hn::DFromV<Sizes>(), largest)) >> (Limits::digits - 1);
     int scale = static_cast<int>(biased) + Limits::min_exponent - 1;
+    // Zeros take the coarsest quantum, which no prediction misses. A wall's first v are such.
+    if (biased == 0) scale = Limits::max_exponent - kHeadroomBits;
     if (scale > Limits::max_exponent - kHeadroomBits) {
       for (const GhostLine& line : coder.plan.lines)
         if (line.field == field) std::fill_n(&coder.values[line.place], line.count(), Real{0});
