@@ -33,6 +33,10 @@ HaloFields<Real> halo_fields(const FieldsOf<Real>& fields, const BasicView<Real>
 }
 
 template <class Real>
+Halo<Real>::Settled::Settled(const Message& message)
+    : sum(word_sum(message.bytes().first(kHeaderBytes))) {}
+
+template <class Real>
 void Halo<Real>::Settled::extend(const GhostCoder<Real>& coder) {
   for (Index n = 0; const ByteView part : coder.settled()) {
     const Index end = part.size() / sizeof sum * sizeof sum;
@@ -133,6 +137,8 @@ void Halo<Real>::begin_messages(Range y, int thread) {
     GhostCoder<Real>& coder = neighbour.out.coders[thread];
     Message& message = neighbour.out.messages[thread];
     message = block_.team.mesh.allocate(kHeaderBytes + coder.most_bytes(y.size()));
+    std::memcpy(message.bytes().data(), &y, kHeaderBytes);
+    neighbour.out.settled[thread] = Settled(message);
     coder.begin_encoding(message.bytes().subspan(kHeaderBytes), y.size());
   }
 }
@@ -164,16 +170,14 @@ void Halo<Real>::add_rows(const HaloFields<Real>& fields, Index j, Range rows, i
 }
 
 template <class Real>
-void Halo<Real>::send_messages(Range y, Index chunk, int thread) {
+void Halo<Real>::send_messages(Index chunk, int thread) {
   for (Neighbour& neighbour : neighbours_) {
     Message& message = neighbour.out.messages[thread];
     GhostCoder<Real>& coder = neighbour.out.coders[thread];
     const Index bytes = kHeaderBytes + coder.finish_encoding();
-    Settled again;
+    Settled again(message);
     again.extend(coder);
-    require_same_sum(again.sum, std::exchange(neighbour.out.settled[thread], {}).sum,
-                     "ghosts that were being coded");
-    std::memcpy(message.bytes().data(), &y, kHeaderBytes);
+    require_same_sum(again.sum, neighbour.out.settled[thread].sum, "ghosts that were being coded");
     message.shrink(bytes);
     if (neighbour.held.empty())
       block_.team.mesh.send(neighbour.rank, neighbour.out.tag, std::move(message));

@@ -53,7 +53,7 @@ class Halo {
           }
         }
       }
-      send_messages(y, chunk, thread);
+      send_messages(chunk, thread);
     });
   }
   // Waits for as much of the last `send`'s halo as `part`. All must be received before the next.
@@ -72,6 +72,9 @@ class Halo {
 
   // The parts of a message's code that will not be written again, and their sum.
   struct Settled {
+    Settled() = default;
+    explicit Settled(const Message& message);  // with its header
+
     // Takes in what the coder has written since.
     void extend(const GhostCoder<Real>& coder);
 
@@ -113,7 +116,7 @@ class Halo {
   Boxes boxes_towards(Index x, Index z, bool ghosts) const;
   void begin_messages(Range y, int thread);
   void add_rows(const HaloFields<Real>& fields, Index j, Range rows, int thread);
-  void send_messages(Range y, Index chunk, int thread);
+  void send_messages(Index chunk, int thread);
   void send_held();
   void unpack(const HaloFields<Real>& fields, Index arrival, int thread) const;
   // Each returns `filled`, with what it has added.

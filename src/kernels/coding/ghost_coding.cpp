@@ -339,16 +339,17 @@ void GhostCoder<Real>::begin_encoding(std::span<std::uint8_t> room, Index planes
 template <class Real>
 void GhostCoder<Real>::begin_decoding(std::span<std::uint8_t> given) {
   Index rows = 0;
-  std::memcpy(&rows, given.data(), sizeof rows);
-  begin(given, std::clamp<Index>(rows, 1, (given.size() - sizeof rows) / streams.kRowBytes));
+  std::memcpy(&rows, given.last(sizeof rows).data(), sizeof rows);
+  given = given.first(given.size() - sizeof rows);
+  begin(given, std::clamp<Index>(rows, 1, std::ssize(given) / streams.kRowBytes));
 }
 
 template <class Real>
 void GhostCoder<Real>::begin(std::span<std::uint8_t> given, Index rows) {
   code = given;
-  streams.rows = reinterpret_cast<Word*>(code.data() + sizeof rows);
+  streams.rows = reinterpret_cast<Word*>(code.data());
   streams.last_row = rows - 1;
-  first_byte = streams.next_byte = code.data() + sizeof rows + rows * streams.kRowBytes;
+  first_byte = streams.next_byte = code.data() + rows * streams.kRowBytes;
   streams.bits = planes_done = 0;
   recall.begin();
   std::ranges::fill(streams.widths, 0);
@@ -359,20 +360,20 @@ void GhostCoder<Real>::begin(std::span<std::uint8_t> given, Index rows) {
 template <class Real>
 Index GhostCoder<Real>::finish_encoding() {
   const Index rows = streams.bits / streams.kWordBits + 1;
-  std::memcpy(code.data(), &rows, sizeof rows);
-  std::uint8_t* const to = code.data() + sizeof rows + rows * streams.kRowBytes;
+  std::uint8_t* const to = code.data() + rows * streams.kRowBytes;
   const Index count = streams.next_byte - first_byte;
   std::memmove(to, std::exchange(first_byte, to), count);
   streams.next_byte = to + count;
   std::fill_n(streams.next_byte, sizeof rows, 0);
-  return round_up(streams.next_byte - code.data(), sizeof rows);
+  const Index end = round_up(streams.next_byte - code.data(), sizeof rows);
+  std::memcpy(&code[end], &rows, sizeof rows);
+  return end + sizeof rows;
 }
 
 template <class Real>
 std::array<ByteView, 2> GhostCoder<Real>::settled() const {
-  return {
-      ByteView(code).subspan(sizeof(Index), streams.bits / streams.kWordBits * streams.kRowBytes),
-      ByteView(first_byte, streams.next_byte)};
+  return {ByteView(code).first(streams.bits / streams.kWordBits * streams.kRowBytes),
+          ByteView(first_byte, streams.next_byte)};
 }
 
 template <class Real>

@@ -52,8 +52,8 @@ struct GhostCoder {
   std::vector<Real> quanta, scales;  // for each field: its quantum, and the reciprocal
   Index planes_done = 0;
 
-  // The code is the count of the streams' rows, those rows, and then the streams' bytes. Among
-  // those, each plane begins with its exponents, and any new weights for `recall`.
+  // The code is the streams' rows, their bytes, and the count of rows. Among the bytes,
+  // each plane begins with its exponents, and any new weights for `recall`.
   std::span<std::uint8_t> code;
   std::uint8_t* first_byte = nullptr;
   BitStreams<Word> streams;
