@@ -6,8 +6,8 @@
 also reads. The planes' totals had no sum at all. In a periodic box both are used at once. A precursor's wait for the other flow's whole
 sweep and solve, which is over a third of the step.
 
-That flip's place was not kept, so it cannot be shown to be one of these. It may as well have lain in
-[the arrays of an average](flip-in-lines-being-shifted-gets-through.md).
+That flip's place was not kept, so it cannot be shown to be one of these. It may as well have lain
+[beside a wall](a-walls-ghost-hides-a-flip-beside-it.md), or in [the arrays of an average](flip-in-lines-being-shifted-gets-through.md).
 
 **Fix.** The solution's sum has the ghosts on all four sides, and `Totals` compares a checksum of its last results as the next sweep ends.
 `WaitingPrediction` strikes each, and `tests/faults/flips/inflow.toml` is a case for the campaign.

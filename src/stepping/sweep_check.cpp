@@ -21,7 +21,8 @@ template <class Real>
 void SweepCheck<Real>::after_reading(const ArraySums<Real>& sums, const Tile& tile, Index j,
                                      FramedBits<Real> found, int thread) {
   Tally& tally = tallies_[thread];
-  tally.cells[place_of(sums.view())] += found.inner;
+  auto& totals = sums.view().box.y.contains(j) ? tally.cells : tally.beyond_walls;
+  totals[place_of(sums.view())] += found.inner;
   if (found.frame != sums.rim(j, tile)) tally.damaged = &sums;
 }
 
@@ -31,11 +32,18 @@ DeliveredBits<Real> SweepCheck<Real>::finish() const {
   for (const Tally& tally : tallies_) {
     if (tally.damaged != nullptr) tally.damaged->reject();
     if (tally.has_wrong_sheet) throw WrongBits("the results of a stage");
-    for (std::size_t n = 0; n < count_; ++n) all.cells[n] += tally.cells[n];
+    for (std::size_t n = 0; n < count_; ++n) {
+      all.cells[n] += tally.cells[n];
+      all.beyond_walls[n] += tally.beyond_walls[n];
+    }
     all.delivered.add(tally.delivered);
   }
-  for (std::size_t n = 0; n < count_; ++n)
-    if (all.cells[n] != inputs_[n]->all_cells()) inputs_[n]->reject();
+  for (std::size_t n = 0; n < count_; ++n) {
+    const ArraySums<Real>& sums = *inputs_[n];
+    const BitSum<Real> beyond_walls = sums.cells(-1) + sums.cells(sums.view().box.y.end);
+    if (all.beyond_walls[n] != beyond_walls || all.cells[n] != sums.all_cells() - beyond_walls)
+      sums.reject();
+  }
   return all.delivered;
 }
 

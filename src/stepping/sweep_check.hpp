@@ -37,7 +37,9 @@ class SweepCheck {
   static constexpr std::size_t kMostInputs = 2 * std::tuple_size_v<FieldsOf<Real>>;
 
   struct alignas(64) Tally {
-    std::array<BitSum<Real>, kMostInputs> cells{};
+    // The walls' ghosts count apart. They may be mirrored and summed again during the sweep, and
+    // would then make up for a flip in the cells beside them.
+    std::array<BitSum<Real>, kMostInputs> cells{}, beyond_walls{};
     const ArraySums<Real>* damaged = nullptr;
     bool has_wrong_sheet = false;
     DeliveredBits<Real> delivered;
