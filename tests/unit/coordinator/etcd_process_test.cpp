@@ -28,5 +28,13 @@ TEST(Etcd, AVersionThatBelievesTheStoredMembersRunsOnlyBesideOnesThatStoreThem) 
     EXPECT_FALSE(reason_not_to_mix({3, 6, 9}, other));
 }
 
+TEST(Etcd, AVersionDoesNotStartAmongMembersThatHaveAllGoneOnToALaterOne) {
+  EXPECT_THAT(reason_not_to_go_back({3, 4, 23}, {3, 5, 0}),
+              testing::Optional(testing::HasSubstr("etcd 3.4.23, and the coordinators have gone "
+                                                   "on to 3.5")));
+  EXPECT_FALSE(reason_not_to_go_back({3, 4, 23}, {3, 4, 0}));
+  EXPECT_FALSE(reason_not_to_go_back({3, 5, 16}, {3, 4, 0}));
+}
+
 }  // namespace
 }  // namespace millrace::coordinator

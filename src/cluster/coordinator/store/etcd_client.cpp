@@ -217,8 +217,10 @@ bool EtcdClient::leads() {
   return status.value("leader", "") == status.at("header").value("member_id", "unknown");
 }
 
-std::string EtcdClient::version() {
-  return call("maintenance/status", Json::object(), kProbePatience).at("version");
+std::string EtcdClient::versions() {
+  const HttpResponse response = https_.get("/version", "", kProbePatience);
+  if (response.status != 200) fail<Unavailable>("etcd gave no version: {}", response.body);
+  return response.body;
 }
 
 void EtcdClient::hand_over(const std::string& id) {

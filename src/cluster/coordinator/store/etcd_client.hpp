@@ -80,7 +80,8 @@ class EtcdClient {
   // Whether this member is etcd's own leader, and making another that.
   bool leads();
   void hand_over(const std::string& id);
-  std::string version();
+  // JSON that gives its own version as `etcdserver`, and that of all the members as `etcdcluster`.
+  std::string versions();
 
  private:
   Json call(const std::string& method, const Json& request, Seconds patience);

@@ -149,6 +149,15 @@ std::optional<std::string> reason_not_to_mix(const EtcdVersion& own, const EtcdV
       fmt::join(own, "."), fmt::join(other, "."));
 }
 
+// etcd would stop at once, which looks like a bad disk.
+std::optional<std::string> reason_not_to_go_back(const EtcdVersion& own,
+                                                 const EtcdVersion& shared) {
+  if (own >= EtcdVersion{shared[0], shared[1], 0}) return std::nullopt;
+  return fmt::format(
+      "this is etcd {}, and the coordinators have gone on to {}.{}; install that here",
+      fmt::join(own, "."), shared[0], shared[1]);
+}
+
 void forget_etcd_variables() {
   std::vector<std::string> names;
   for (char** entry = environ; *entry != nullptr; ++entry)

@@ -23,6 +23,8 @@ EtcdVersion require_safe_etcd(const Path& program);
 
 // Nothing if a member of version `own` may start beside a running one of version `other`.
 std::optional<std::string> reason_not_to_mix(const EtcdVersion& own, const EtcdVersion& other);
+// Nothing if it may start among members whose stored data has the version `shared`.
+std::optional<std::string> reason_not_to_go_back(const EtcdVersion& own, const EtcdVersion& shared);
 
 // etcd takes options from ETCD_* variables, which are meant for some other etcd. Call this before
 // starting any thread.

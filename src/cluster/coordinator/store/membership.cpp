@@ -20,6 +20,21 @@ std::optional<EtcdMemberInfo> entry_for(const CoordinatorSettings& coordinator, 
   return std::nullopt;
 }
 
+std::optional<std::string> reason_not_to_start_beside(const EtcdVersion& own, EtcdClient& other,
+                                                      const std::string& name) {
+  std::string versions;
+  try {
+    versions = other.versions();
+  } catch (const Unavailable&) {
+    if (reason_not_to_mix(own, EtcdVersion{})) throw;  // its silence could hide the oldest
+    return std::nullopt;
+  }
+  if (auto reason = reason_not_to_mix(own, version_in(versions, R"("etcdserver":")", name)))
+    return reason;
+  if (versions.find("not_decided") != std::string::npos) return std::nullopt;
+  return reason_not_to_go_back(own, version_in(versions, R"("etcdcluster":")", name));
+}
+
 }  // namespace
 
 Membership::Membership(const Site& site, EtcdClient& etcd, const Peers& peers)
@@ -28,11 +43,9 @@ Membership::Membership(const Site& site, EtcdClient& etcd, const Peers& peers)
 std::optional<std::string> Membership::reason_to_hold_back() {
   if (peers_.count(&Greeting::ready) == 0) return std::nullopt;
   const EtcdVersion own = require_safe_etcd(find_etcd());
-  if (!reason_not_to_mix(own, EtcdVersion{})) return std::nullopt;  // not even with the oldest
   for (const auto& [name, greeting] : peers_.answering())
     if (greeting.ready)
-      if (const auto reason =
-              reason_not_to_mix(own, version_in(others_.at(name).version(), "", name)))
+      if (const auto reason = reason_not_to_start_beside(own, others_.at(name), name))
         return fmt::format("this coordinator's etcd is not started beside that of {}: {}", name,
                            *reason);
   return std::nullopt;
