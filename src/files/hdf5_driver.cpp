@@ -41,6 +41,10 @@ int turn_of(H5FD_mem_t kind, haddr_t address, ByteView bytes) {
 
 H5FD_class_t driver_class() {
   H5FD_class_t driver{};
+#ifdef H5FD_CLASS_VERSION  // from HDF5 1.14
+  driver.version = H5FD_CLASS_VERSION;
+  driver.value = H5_VFD_RESERVED;  // the first number that is free for any use
+#endif
   driver.name = "millrace_growing";
   driver.maxaddr = std::numeric_limits<Index>::max();
   driver.fc_degree = H5F_CLOSE_STRONG;  // which closes its datasets too
