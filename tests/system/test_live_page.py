@@ -187,6 +187,20 @@ def test_a_lost_worker_stays_in_the_history_and_old_plots_say_so(start_cluster, 
     wait_until(says_so)
 
 
+def test_the_page_says_what_sets_a_jobs_pace_and_that_it_may_end_sooner(
+        start_cluster, open_browser, case):
+    cluster = start_cluster(workers=2)
+    job = cluster.submit(case(time={"end_time": 1e6, "until_converged": 1e-6},
+                              statistics={"start_time": 1e5}, resources={"layout": [1, 2]}))
+    cluster.wait_for(job, lambda status: status["step_breakdown"] and status["seconds_left"])
+    assert re.search(r"time left .* at most", cluster.command("status", job).stdout)
+    browser = open_browser(cluster)
+    browser.open(address(Api.leader(cluster)))
+    browser.wait_for("Its pace", "#job-facts")
+    for fact in r"Time left\s+\d.* at most", r"Its pace\s+\w+ \w+":
+        assert re.search(fact, browser.text("#job-facts"))
+
+
 def test_the_page_says_what_is_down_and_why_and_what_to_start(start_cluster, open_browser):
     cluster = start_cluster(workers=2, coordinators=3)
     browser = open_browser(cluster)

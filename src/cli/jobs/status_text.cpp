@@ -26,7 +26,9 @@ std::string time_text(double time) { return fmt::format("{:.6g}", time); }
 std::string hours_text(double hours) { return fmt::format("{:.2f}", hours); }
 
 std::string left_text(const Json& status) {
-  return has_ended(member(status, "state")) ? "-" : member(status, "seconds_left", duration_text);
+  if (has_ended(member(status, "state")) || status.at("seconds_left").is_null()) return "-";
+  const bool may_end_sooner = !status.at("end").at("until_converged").is_null();
+  return member(status, "seconds_left", duration_text) + (may_end_sooner ? " at most" : "");
 }
 
 std::string end_text(const Json& end) {

@@ -121,7 +121,8 @@ const duration = (seconds) =>
   inUnits(seconds, [[86400, "days"], [3600, "h"], [60, "min"], [1, "s"], [1e-3, "ms"]]);
 const size = (bytes) => inUnits(bytes, [[1e12, "TB"], [1e9, "GB"], [1e6, "MB"], [1e3, "kB"]]);
 
-const timeLeft = (job) => (job.ended === null ? duration(job.seconds_left) : "");
+const timeLeft = (job) => (job.ended !== null || job.seconds_left === null ? ""
+  : duration(job.seconds_left) + (job.end.until_converged ? " at most" : ""));
 const date = (seconds) => new Date(1000 * seconds).toLocaleString();
 const jobLink = (job) =>
   job && element("a", { href: `?job=${encodeURIComponent(job)}`, "aria-current": job === chosenJob }, job);
@@ -201,6 +202,7 @@ function showJob(job) {
     Machines: someOf([...new Set(job.nodes)], job.workers),
     Spares: someOf(job.spares, job.spare_workers),
     "A step takes": duration(job.seconds_per_step),
+    "Its pace": job.step_breakdown?.verdict,
     "Last save": save ? `step ${count(save.step)} at ${date(save.date)}, ` +
                         `${size(save.bytes)} in ${duration(save.seconds)}` : job.ended === null ? "none yet" : "none",
     "Last hour": job.last_hour && ["computing", "saves", "losses", "waiting"]
@@ -265,7 +267,7 @@ async function showPlots(status) {
 
 const showMachines = pagedTable(byId("machines"), 20, {
   Name: (node) => node.name,
-  State: (node) => state(node.state),
+  State: (node) => element("span", {}, state(node.state), ...(node.slow ? [", ", state("slow")] : [])),
   Role: (node) => (node.leader ? "coordinator, leading" : node.role),
   Rack: (node) => node.rack,
   Job: (node) => jobLink(node.job),
