@@ -46,11 +46,11 @@ struct Swept {
   double largest_sheet;
 };
 
-Swept swept_in(const Box& block, Index stages, Index vector) {
+Swept swept_in(const Box& block, Index stages, Index vector, Index scalars) {
   // A corner stands for a huge block, whose tiles would take seconds to list.
   constexpr Index kLongestSide = 1024;
   const Box corner = block.intersect({block.y, {0, kLongestSide}, {0, kLongestSide}});
-  const Tiling tiling(corner, Layout::of_ranks(1, 1), 1, vector);
+  const Tiling tiling(corner, Layout::of_ranks(1, 1), 1, vector, scalars);
   Index cells = 0;
   for (const Tile& tile : tiling.tiles)
     cells += (tile.z.size() + stages) * pitch_with_ghosts(tile.x.size(), vector);
@@ -134,7 +134,7 @@ StepWork work_in(const Case& settings, const Layout& layout) {
   const PressureWork solve = pressure_work<Real>(settings.grid, layout, settings.solver.exchange);
   const double arrays = (one_solve ? 2 : 4) * fields + 2;
   const double sheets = (4 + scalars) * (joined.tallest_system + 2 * stages);
-  const Swept swept = swept_in(block, depth, kVectorValues<Real>);
+  const Swept swept = swept_in(block, depth, kVectorValues<Real>, std::ssize(settings.scalars));
   const double sweep =
       effort * stages * swept.cells * (ny * kStageSeconds + joined.count * kJoinedSeconds);
   // The busiest rank may lie wholly where the ambient flow is blended in.

@@ -8,9 +8,21 @@ constexpr Index kRowOfCutTile = 18;
 
 Index vectors_in(Range x, Index vector) { return pitch_with_ghosts(x.size(), vector) / vector; }
 
-Index deepest_tile(Index vectors) {
-  return std::min(kMostInSlot / vectors - with_margins({}).size(), kDeepestTile);
+// A deeper tile repeats less of its neighbours' work, but its sheets leave the cache. That costs
+// most on a crowded machine, and those set a job's pace (journal/sheets-in-the-cache.md).
+constexpr Index kBytesOfSheets = Index{1} << 20;
+constexpr Index kDeepAtLeast = 24;  // rows, however long they are
+// Outside implicit systems a thread holds so many slots for each field, and for the pressure.
+constexpr Index kSlotsOfField = 9;
+
+constexpr Index deepest_tile(Index vectors, Index scalars) {
+  const Index bytes_of_row = (kComponents + 1 + scalars) * kSlotsOfField * vectors * 64;
+  return std::clamp(kBytesOfSheets / bytes_of_row - with_margins({}).size(), kDeepAtLeast,
+                    kDeepestTile);
 }
+static_assert(with_margins({0, deepest_tile(kLongestRow, 0)}).size() * kLongestRow + 2 <=
+                  kSlotValues<double> / kVectorValues<double>,
+              "the pool puts the largest sheet between two slots");
 
 // Tiles begin on vector boundaries. The last may have a few cells more than its whole vectors.
 std::vector<Range> cuts_in_x(Range x, Index vector) {
@@ -36,14 +48,14 @@ constexpr double kWorthOfOverlap = 1.05;
 // The ways to cut one block.
 class Cuts {
  public:
-  Cuts(const Box& block, const Layout& layout, Index vector)
+  Cuts(const Box& block, const Layout& layout, Index vector, Index scalars)
       : block_(block),
         layout_(layout),
         in_x_(cuts_in_x(block.x, vector)),
         groups_(ceil_div(block.z.size(), kRowsInGroup)) {
     Index widest = 0;
     for (const Range x : in_x_) widest = std::max(widest, vectors_in(x, vector));
-    deepest_ = deepest_tile(widest) / kRowsInGroup;
+    deepest_ = deepest_tile(widest, scalars) / kRowsInGroup;
   }
 
   Index groups() const { return groups_ * std::ssize(in_x_); }
@@ -112,8 +124,8 @@ class Cuts {
 
 }  // namespace
 
-Tiling::Tiling(const Box& block, const Layout& layout, int threads, Index vector) {
-  const Cuts cuts(block, layout, vector);
+Tiling::Tiling(const Box& block, const Layout& layout, int threads, Index vector, Index scalars) {
+  const Cuts cuts(block, layout, vector, scalars);
   groups = cuts.groups();
   const bool thin_edges = threads > 1 && layout.in_z() > 1 && block.z.size() > 20 * kEdgeGroups;
   std::vector<Tile> chosen = cuts.best(thin_edges ? kEdgeGroups : 0, true, threads);

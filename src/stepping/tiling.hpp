@@ -8,12 +8,6 @@
 
 namespace millrace::inline stepping {
 
-// Of the widest vectors in a slot of a sheet. A deeper tile repeats less of its neighbours' work,
-// but its sheets leave the cache.
-inline constexpr Index kMostInSlot = 1370;
-static_assert(3 * (kMostInSlot + 2) <= kSlotValues<double> / kVectorValues<double>,
-              "the pool packs three of the largest between two slots");
-
 struct Tile {
   Range z, x;
   Index first_group = 0;  // among the groups of rows of one of the block's planes
@@ -25,7 +19,7 @@ struct Tile {
 // groups of rows, so no bit depends on them.
 struct Tiling {
   // `vector` is the count of cells in the widest one.
-  Tiling(const Box& block, const Layout& layout, int threads, Index vector);
+  Tiling(const Box& block, const Layout& layout, int threads, Index vector, Index scalars);
 
   // Those that need this part of the halo, and no more.
   std::span<const Tile> needing(HaloPart part) const;

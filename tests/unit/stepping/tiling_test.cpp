@@ -5,8 +5,12 @@
 namespace millrace {
 namespace {
 
-Tiling tiling_of(Index rows, Index cells, int threads) {
-  return {{{0, 8}, {0, rows}, {0, cells}}, Layout::of_ranks(3, 3), threads, kVectorValues<float>};
+Tiling tiling_of(Index rows, Index cells, int threads, Index scalars = 0) {
+  return {{{0, 8}, {0, rows}, {0, cells}},
+          Layout::of_ranks(3, 3),
+          threads,
+          kVectorValues<float>,
+          scalars};
 }
 
 TEST(Tiling, GivesEachThreadOneTileWhereWaitingForTheHaloCostsLess) {
@@ -15,6 +19,13 @@ TEST(Tiling, GivesEachThreadOneTileWhereWaitingForTheHaloCostsLess) {
     EXPECT_EQ(std::ssize(tiling.tiles), threads);
     EXPECT_EQ(std::ssize(tiling.needing(HaloPart::all)), threads);
   }
+}
+
+TEST(Tiling, CutsAPencilSoThatItsSheetsStayInTheCache) {
+  EXPECT_EQ(tiling_of(90, 96, 1).tiles.size(), 2);
+  EXPECT_EQ(tiling_of(138, 128, 1).tiles.size(), 4);
+  EXPECT_EQ(tiling_of(90, 96, 1, 4).tiles.size(), 4);
+  EXPECT_EQ(tiling_of(96, 480, 1, 4).tiles.size(), 4) << "thinner ones would repeat too much";
 }
 
 TEST(Tiling, LeavesMostOfADeepBlockToBeSweptWhileTheHaloTravels) {
