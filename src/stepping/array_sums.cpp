@@ -32,13 +32,14 @@ BitSum<Real> ArraySums<Real>::read_cells(Index j) const {
 
 template <class Real>
 BitSum<Real> ArraySums<Real>::read_rim(Index j, Index tile, const Box& within) const {
-  Rim parts;
-  std::size_t count = 0;
+  BitSum<Real> sum = 0;
   for (const Box& side : rim_boxes_[tile]) {
-    const Box part{side.y, side.z.intersect(within.z), side.x.intersect(within.x)};
-    if (!part.empty()) parts[count++] = part;
+    const Range z = side.z.intersect(within.z), x = side.x.intersect(within.x);
+    if (z.empty() || x.empty()) continue;
+    const Box part{side.y, z, x};
+    sum += plane_bits(view_, j, std::span(&part, 1));
   }
-  return count > 0 ? plane_bits(view_, j, std::span<const Box>(parts).first(count)) : 0;
+  return sum;
 }
 
 template <class Real>

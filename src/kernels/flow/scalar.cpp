@@ -164,6 +164,7 @@ HWY_FLATTEN ShiftBits<Real> shift_plane(const BasicView<Real>& scalar, Index j, 
   for (Index k = box.z.begin; k < box.z.end; ++k) {
     Real* const line = scalar.line(j, k);
     along_line<Real>(box.x.size(), [&](Index i, auto inside) HWY_ATTR {
+      fetch_ahead(line + i);
       const Vector<Real> before = load(line + i), after = before + all(shift);
       read.add(inside(before));
       written.add(inside(after));
