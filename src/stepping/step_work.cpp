@@ -12,14 +12,14 @@ namespace {
 
 // Measured on the reference core: for each cell of a stage's sheets, more if its plane is joined,
 // for each cell of a block in a projection, and at both ends for each ghost value.
-constexpr double kStageSeconds = 3.6e-9;
-constexpr double kJoinedSeconds = 2.5e-9;
-constexpr double kProjectionSeconds = 6e-9;
-constexpr double kGhostSeconds = 3.5e-9;
+constexpr double kStageSeconds = 4.3e-9;
+constexpr double kJoinedSeconds = 5e-9;
+constexpr double kProjectionSeconds = 7e-9;
+constexpr double kGhostSeconds = 4e-9;
 constexpr double kBlendSeconds = 1e-9;  // for each field of a cell
 // Those times are in double.
 template <class Real>
-constexpr double kShareOfTime = std::is_same_v<Real, float> ? 0.55 : 1;
+constexpr double kShareOfTime = std::is_same_v<Real, float> ? 0.47 : 1;
 template <class Real>
 constexpr double kGhostBytes = std::is_same_v<Real, float> ? 0.75 : 3.8;
 // Of memory, at both ends: the message, and what the coder keeps of the last one.
@@ -27,8 +27,8 @@ template <class Real>
 constexpr double kKeptGhostBytes =
     2 * (kGhostBytes<Real> + (GhostCoder<Real>::kCodesClosely ? PastMisses::kBytesOfMiss : 0));
 // Of the stages' time.
-constexpr double kShareOfScalar = 0.4;
-constexpr double kShareOfForces = 0.25;
+constexpr double kShareOfScalar = 0.5;
+constexpr double kShareOfForces = 0.12;
 constexpr double kShareOfLocalForces = 0.08;
 // A sample of a local average, in either precision, for each field: to read a cell, and to send and
 // keep a place.
