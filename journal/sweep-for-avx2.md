@@ -43,7 +43,7 @@ The middle column's last three rows were counted after the first change, which l
 **Flags by chunk.** An excess is flagged for 32 bytes with AVX2, where it was 64. So which lines share a flag now depends on the width, and such a line lost the sign of a zero. Flushing makes negative zeros in faint fields.
 I found that by reading, after it had passed every test of the same bits. `Implicit.ALineWithNoExcessHasTheSameBitsInAChunkThatHasOne` now holds it.
 
-**Tiles.** A slot may hold 1,370 cache lines, where it held 675, so the full-size pencil is one tile. With threads, thin tiles along the edges left most of them idle for a tenth of the sweep, by a count of rows.
+**Tiles.** A slot may hold 1,370 cache lines, where it held 675, so the full-size pencil is one tile. [That was undone](sheets-in-the-cache.md). With threads, thin tiles along the edges left most of them idle for a tenth of the sweep, by a count of rows.
 They are now made only where they cost under 5%.
 
 ## The phases beside their floors
