@@ -15,7 +15,7 @@ Tiling tiling_of(Index rows, Index cells, int threads, Index scalars = 0) {
 
 TEST(Tiling, GivesEachThreadOneTileWhereWaitingForTheHaloCostsLess) {
   for (const int threads : {4, 8}) {
-    const Tiling tiling = tiling_of(180, 192, threads);
+    const Tiling tiling = tiling_of(180, 96, threads);
     EXPECT_EQ(std::ssize(tiling.tiles), threads);
     EXPECT_EQ(std::ssize(tiling.needing(HaloPart::all)), threads);
   }
