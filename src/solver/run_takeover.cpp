@@ -29,7 +29,7 @@ constexpr Index kNearSteps = 2;
 // One that gains nothing in so many steps is no quicker than the job, which has to wait for it.
 constexpr Index kStepsWithoutGain = 3;
 // Saves by the clock are put off meanwhile.
-constexpr double kLongestShadowingSeconds = 12;
+constexpr double kLongestShadowingSeconds = 20;
 // Of the memory that is free, for the state or the messages that are on their way.
 constexpr Index kPartOfFreeMemory = 4;
 

@@ -273,7 +273,8 @@ void Leader::State::take_heartbeat(Heartbeat heartbeat) {
   }
   note_use(cluster, worker);
 
-  if (heartbeat.pace > 0) take_probe(cluster, worker, heartbeat.sound_pace / *heartbeat.pace);
+  worker.sound_pace = heartbeat.sound_pace;
+  if (heartbeat.pace > 0 && worker.sound_pace > 0) take_probe(cluster, worker, *heartbeat.pace);
   for (const AttemptReport& report : heartbeat.ranks) take_report(cluster, worker, report);
   if (heartbeat.term == cluster.term)
     for (const RepairReport& report : heartbeat.repairs)

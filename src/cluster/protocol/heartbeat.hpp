@@ -78,7 +78,7 @@ struct Heartbeat {
   Index free_disk_bytes = 0;         // with those of its floor
   bool leaving = false;              // has been told to end, and stays only for jobs to save
   std::vector<AttemptReport> ranks;  // all of one attempt
-  double sound_pace = 0;  // at a fixed task, when it started, for each second of processor time
+  double sound_pace = 0;  // at a fixed task, when it was last timed, by the processor's time
   std::optional<double>
       pace;  // at the same by the clock, if it has just been asked to measure that
   std::vector<RepairReport> repairs;  // finished, and still in the last Orders
@@ -110,7 +110,7 @@ struct Errands {
   std::vector<Repair> repairs;
   std::vector<DatasetId> dead;        // from its inventory; durably marked as never to commit again
   bool keeps_solver = false;          // with no duty: its job is about to start again
-  bool measures_speed = false;        // it was found slow, and may have recovered
+  bool measures_speed = false;        // it is idle, and its speed is wanted
   std::vector<DatasetId> to_list;     // the leader is looking for copies that no manifest names
   std::vector<Index> settled_losses;  // of its last heartbeat; no record counts on those copies
   bool tries_disk = false;            // a copy has failed on it, or is late

@@ -1,6 +1,9 @@
 #include "cluster/worker/speed_probe.hpp"
 
+#include <cmath>
 #include <ctime>
+#include <functional>
+#include <thread>
 
 #include "base/bytes.hpp"
 #include "base/clock.hpp"
@@ -8,10 +11,10 @@
 namespace millrace::inline worker {
 namespace {
 
-constexpr std::size_t kTaskBytes = 256 << 10;
-constexpr double kFirstSeconds = 0.005;
+constexpr std::size_t kTaskBytes = 8 << 20;  // beyond a core's own cache, as a pencil is
 // Long enough to span the bursts in which a machine is throttled or frozen.
-constexpr double kTimingSeconds = 1.5;
+constexpr double kTimingSeconds = 0.5;
+constexpr Seconds kNap{0.001};
 constexpr double kEverySeconds = 3;
 
 double processor_seconds() {
@@ -20,29 +23,43 @@ double processor_seconds() {
   return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
 }
 
-double pace_by(double (*clock)(), double seconds) {
-  const Bytes data(kTaskBytes, 1);
-  const double began = clock();
+// For kTimingSeconds.
+double rounds_a_second(const std::function<void()>& task) {
+  const double began = monotonic_seconds();
   double rounds = 0;
-  for (volatile std::uint64_t sum = 0; clock() - began < seconds; ++rounds)
+  for (; monotonic_seconds() - began < kTimingSeconds; ++rounds) task();
+  return rounds / (monotonic_seconds() - began);
+}
+
+// A busy host is slow to wake a virtual machine, which a solver suffers at each message and a task
+// that never sleeps does not. See journal/shadowing.md.
+SpeedProbe::Paces time_the_task() {
+  const Bytes data(kTaskBytes, 1);
+  volatile std::uint64_t sum = 0;
+  double rounds = 0;
+  const double used = processor_seconds();
+  const double working = rounds_a_second([&] {
     sum = checksum(data, sum);
-  return rounds / (clock() - began);
+    ++rounds;
+  });
+  const double sound = rounds / (processor_seconds() - used);
+  const double waking = rounds_a_second([] { std::this_thread::sleep_for(kNap); }) * kNap.count();
+  return {sound, working * std::sqrt(waking)};
 }
 
 }  // namespace
 
-SpeedProbe::SpeedProbe() : sound_pace_(pace_by(processor_seconds, kFirstSeconds)) {}
-
 void SpeedProbe::start_if_due() {
   if (timing_.valid() || monotonic_seconds() < due_) return;
   due_ = monotonic_seconds() + kEverySeconds;
-  timing_ = std::async(std::launch::async, pace_by, monotonic_seconds, kTimingSeconds);
+  timing_ = std::async(std::launch::async, time_the_task);
 }
 
 std::optional<double> SpeedProbe::take_pace() {
   if (!timing_.valid() || timing_.wait_for(Seconds(0)) != std::future_status::ready)
     return std::nullopt;
-  return timing_.get();
+  last_ = timing_.get();
+  return last_.actual;
 }
 
 }  // namespace millrace::inline worker

@@ -1,4 +1,4 @@
-// Times a fixed task on an idle machine, so that the leader can tell when a slow one has recovered.
+// Times a fixed task on an idle machine, so that the leader knows its speed before a job needs it.
 #pragma once
 
 #include <future>
@@ -8,21 +8,23 @@ namespace millrace::inline worker {
 
 class SpeedProbe {
  public:
-  // Takes a few milliseconds.
-  SpeedProbe();
-
-  // Rounds of the task in a second of processor time, which other work on the machine hardly moves.
-  double sound_pace() const { return sound_pace_; }
+  // In rounds of the task a second.
+  struct Paces {
+    double sound = 0;  // by the processor's time, which other work on the machine hardly moves
+    double actual = 0;
+  };
 
   // Times the task in the background, every few seconds at most.
   void start_if_due();
-  // Rounds in a second of the clock, once for each timing.
+  // The actual pace, once for each timing.
   std::optional<double> take_pace();
+  // Of the last that was taken, or 0.
+  double sound_pace() const { return last_.sound; }
 
  private:
-  double sound_pace_;
+  Paces last_;
   double due_ = 0;
-  std::future<double> timing_;
+  std::future<Paces> timing_;
 };
 
 }  // namespace millrace::inline worker

@@ -191,8 +191,8 @@ class Worker {
     if (disk_probe_.take_failure()) keeper_.note_failed_write(1);
     beat.is_hung = disk_probe_.is_hung();
     beat.is_unwritable = keeper_.is_unwritable();
-    beat.sound_pace = probe_.sound_pace();
     beat.pace = probe_.take_pace();
+    beat.sound_pace = probe_.sound_pace();
     beat.ranks = ranks_.reports();
     const bool is_stuck = keeper_.has_stuck_repair();
     for (auto& [key, result] : repairs_) {

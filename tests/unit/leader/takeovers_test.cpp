@@ -100,6 +100,20 @@ TEST(Takeovers, AJobThatIsCatchingUpOnTooFewMachinesTakesOneThatReturns) {
   EXPECT_EQ(run.status()["lineage"], 1);
 }
 
+TEST(Takeovers, ADrainThatComesAsAnAttemptStartsCostsNoFurtherAttempt) {
+  for (double delay = 0; delay < 2; delay += 0.25) {
+    Timed run(8, 2);
+    run.world.run_until([&] { return run.status()["step"] > 190; }, 60);
+    run.world.crash(run.world.machine(2));
+    run.world.run_until([&] { return run.status()["attempt"] == 2; }, 20);
+    run.world.run_for(delay);
+    run.world.ask("drain", "w0005");
+    run.world.run_for(90);
+    EXPECT_EQ(run.status()["attempt"], 2) << delay;
+    EXPECT_EQ(run.status()["takeovers"].size(), 1);
+  }
+}
+
 TEST(Takeovers, ADrainNearTheEndDoublesUpRatherThanChangeTheBits) {
   Timed run(8, 0);
   run.world.ask("extend", run.job, {{"steps", run.status()["step"].get<Index>() + 60}});

@@ -17,9 +17,9 @@ constexpr Index kCountsAlwaysTried = 32;    // among so few, fewer workers may n
 constexpr double kWorthFewerWorkers = 0.8;  // of the step time
 constexpr double kWorthNewLayout = 1.1;     // times as many workers
 constexpr double kReserveSeconds = 60;
-constexpr Index kFewestWithSpares = 32;
 constexpr Index kRanksForEachSpare = 25;
-constexpr Index kLeastPointsEach = 500'000;  // with fewer, the count is meant as a trial
+constexpr Index kRanksForEachSpareIfUneven = 10;  // more gained nothing: journal/shadowing.md
+constexpr Index kLeastPointsEach = 500'000;       // with fewer, the count is meant as a trial
 
 // The job's own, unless the cluster has too few of those, and then the commonest. Steps that were
 // shown need the build that made them; at a save, it need not shrink to keep that.
@@ -248,13 +248,34 @@ Index spares_wanted(Index ranks) {
   return ranks < kFewestWithSpares ? 0 : ceil_div(ranks, kRanksForEachSpare);
 }
 
+namespace {
+
+// More, if doing without the slowest machines would shorten a step by more than their work adds.
+Index spares_that_pay(const Cluster& cluster, Index wanted) {
+  const Index few = spares_wanted(wanted);
+  if (few == 0) return 0;
+  std::vector<double> times;
+  for (const auto& [name, worker] : cluster.workers)
+    if (!worker.record.down && !worker.record.drained)
+      times.push_back(slowness_of(cluster, worker));
+  std::ranges::sort(times);
+  const auto step_with = [&](Index spares) {
+    const Index stepping = std::min(std::ssize(times) - spares, wanted);
+    return times[stepping - 1] / static_cast<double>(stepping);
+  };
+  const Index many = ceil_div(wanted, kRanksForEachSpareIfUneven);
+  return step_with(many) < step_with(few) ? many : few;
+}
+
+}  // namespace
+
 Index left_over_by(const Cluster& cluster, const JobSpec& spec) {
   const Index healthy = std::ranges::count_if(cluster.workers, [](const auto& entry) {
     return !entry.second.record.down && !entry.second.record.drained;
   });
   Index most = spec.wanted;
   if (healthy >= spec.wanted && spec.settings.grid.points() >= kLeastPointsEach * spec.wanted)
-    most = std::clamp(healthy - spares_wanted(spec.wanted), spec.fewest, spec.wanted);
+    most = std::clamp(healthy - spares_that_pay(cluster, spec.wanted), spec.fewest, spec.wanted);
   Index stepping = stepping_workers(spec.settings, most, cluster.machine);
   if (stepping < spec.fewest || !choose_layout(spec.settings, stepping, cluster.machine))
     stepping = stepping_workers(spec.settings, spec.wanted, cluster.machine);

@@ -9,7 +9,7 @@ namespace millrace::leader {
 namespace {
 
 // Seconds on top of the pause. The first leaves alone a machine that was slowest only by chance.
-constexpr double kPriceOfEachRank = 0.25;
+constexpr double kPriceOfEachRank = 0.05;
 constexpr double kPriceOfOtherBits = 15;
 // Every move must promise to earn the surcharge for what is owed. But the greater its share of a
 // step, the less of that must first have been lost, and from this share on, none.

@@ -12,13 +12,17 @@ namespace {
 
 // In shorter steps, the scheduler's noise and fixed costs outweigh a machine's speed.
 constexpr double kShortestTellingStep = 2e-3;
-constexpr double kMemorySeconds = 30;       // of a machine at work
-constexpr double kIdleMemorySeconds = 600;  // a half-life; also how long a slow disk is avoided
+constexpr double kMemorySeconds = 15;        // of a machine at work
+constexpr double kWeightOfEarlierSpeed = 3;  // in seconds of work, as a machine joins a job
+constexpr double kIdleMemorySeconds = 600;   // a half-life; also how long a slow disk is avoided
 // A machine can be named from the first, and stays so down to the second.
 constexpr double kFaultySlowness = 1.9;
 constexpr double kSoundSlowness = 1.4;
 constexpr double kNeverIdle = 0.95;  // busy for that share of a step
+constexpr double kShortestHalfLife = 45;
 constexpr double kWorthProbing = 1.15;
+constexpr double kTimedSeconds = 60;
+constexpr Index kRecountsOfUsualPace = 8;  // while each worker is timed once
 constexpr double kSlowDiskSlowness = 1.2;  // times the slowest of the others
 // Time that a link holds up counts once it has been this share of the step for longer than a save
 // or a repair usually fills one.
@@ -99,7 +103,8 @@ std::vector<double> link_delays(const Cluster& cluster, Job& job, std::span<cons
 void learn(Cluster& cluster, Worker& worker) {
   double slowness = slowness_of(cluster, worker);
   if (!worker.is_named()) {
-    slowness += (worker.times.back() - slowness) / kMemorySeconds;
+    const double seconds = static_cast<double>(worker.times.size()) + kWeightOfEarlierSpeed;
+    slowness += (worker.times.back() - slowness) / std::min(seconds, kMemorySeconds);
   } else if (std::ssize(worker.times) >=
              kRecentSeconds + (worker.record.slow == "network" ? kJamSeconds : 0)) {
     slowness = recent_slowness(worker);
@@ -150,6 +155,15 @@ void name_stragglers(Cluster& cluster, Job& job, std::span<const double> costs,
          fmt::format("{} holds the job back: its {} is {:.1f} times too slow", worker.name(),
                      worker.record.slow, recent_slowness(worker)));
   }
+}
+
+double usual_pace(Cluster& cluster) {
+  if (cluster.probes_until_recount-- > 0) return cluster.usual_pace;
+  std::vector<double> paces;
+  for (const auto& [name, worker] : cluster.workers)
+    if (worker.sound_pace > 0) paces.push_back(worker.sound_pace);
+  cluster.probes_until_recount = std::ssize(paces) / kRecountsOfUsualPace;
+  return cluster.usual_pace = median(std::move(paces));
 }
 
 }  // namespace
@@ -207,7 +221,7 @@ double slowness_of(const Cluster& cluster, const Worker& worker) {
   const WorkerRecord& record = worker.record;
   if (record.speed == 0) return 1;
   const double known_for = worker.is_named() ? record.measured - record.slow_since : 0;
-  const double half_life = std::max(1.5 * std::max(known_for, kMemorySeconds),
+  const double half_life = std::max(std::max(1.5 * known_for, kShortestHalfLife),
                                     record.slow == "network" ? 0 : kIdleMemorySeconds);
   const double age = std::max(cluster.steady_date() - record.measured, 0.0);
   return std::pow(record.speed, -std::exp2(-age / half_life));
@@ -246,22 +260,29 @@ Past past_of(const Cluster& cluster, const Job& job) {
   return past;
 }
 
-bool may_have_recovered(const Cluster& cluster, const Worker& worker) {
-  return worker.idle && worker.probed != 1 && slowness_of(cluster, worker) > kWorthProbing;
+bool should_be_timed(const Cluster& cluster, const Worker& worker) {
+  if (!worker.idle) return false;
+  if (worker.timed_until > cluster.now) return true;
+  const bool is_large = std::ssize(cluster.workers) >= kFewestWithSpares;
+  if (!worker.probed) return is_large || slowness_of(cluster, worker) > kWorthProbing;
+  return (worker.is_named() && *worker.probed >= kSoundSlowness) ||
+         (is_large && cluster.steady_date() - worker.record.measured > kIdleMemorySeconds);
 }
 
-// The task sees a machine that is held up, but not one whose memory or link is slow. So passing it
-// takes off only the slowness that failing it had shown.
-void take_probe(Cluster& cluster, Worker& worker, double slowness) {
-  if (!may_have_recovered(cluster, worker)) return;
-  const double known = slowness_of(cluster, worker), shown = worker.probed.value_or(1);
-  if (slowness >= kSoundSlowness) {
-    worker.probed = std::max(shown, slowness);
-    return set_slowness(cluster, worker, std::max(known, slowness));
-  }
-  worker.probed = 1;
-  if (shown == 1) return;
-  set_slowness(cluster, worker, std::max(known / shown, 1.0));
+void keep_timed(Cluster& cluster, Worker& worker) {
+  if (std::exchange(worker.timed_until, cluster.now + kTimedSeconds) <= cluster.now)
+    cluster.to_order.insert(worker.name());
+}
+
+// The task cannot see all that slows a job, such as a link. So a better timing takes off only the
+// slowness that a worse one had shown.
+void take_probe(Cluster& cluster, Worker& worker, double pace) {
+  if (!should_be_timed(cluster, worker)) return;
+  const double timed = usual_pace(cluster) / pace;
+  const double before = worker.probed.value_or(timed);
+  const double shown = worker.probed.emplace(std::sqrt(before * timed));
+  const double known = worker.record.speed == 0 ? 0 : slowness_of(cluster, worker);
+  set_slowness(cluster, worker, std::max(known * shown / before, shown));
   if (!worker.is_named() || is_slow(cluster, worker)) return;
   cluster.notes.push_back(fmt::format("worker {} is no longer slow", worker.name()));
   mark_slow(cluster, worker, "");

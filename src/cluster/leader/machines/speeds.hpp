@@ -7,6 +7,9 @@
 
 namespace millrace::leader {
 
+// From this many ranks on, some machine is nearly always slow.
+inline constexpr Index kFewestWithSpares = 32;
+
 // Compares the machines of a live job, and names any that holds it back. Call it once a second.
 void measure_speeds(Cluster& cluster, Job& job);
 
@@ -24,10 +27,13 @@ void remember_as_it_left(Cluster& cluster, Worker& worker);
 // Valid until the next measurement.
 Past past_of(const Cluster& cluster, const Job& job);
 
-// Whether an idle worker should time a fixed task, to show that it has recovered.
-bool may_have_recovered(const Cluster& cluster, const Worker& worker);
-// Takes in how many times longer than usual that task took.
-void take_probe(Cluster& cluster, Worker& worker, double slowness);
+// Whether a worker should time a fixed task: as a large job's spare, as one of a large cluster's
+// idle workers whose speed is not known, or to show that it has recovered.
+bool should_be_timed(const Cluster& cluster, const Worker& worker);
+// Has it do so for the next minute, while it is idle.
+void keep_timed(Cluster& cluster, Worker& worker);
+// Takes in its pace at that task.
+void take_probe(Cluster& cluster, Worker& worker, double pace);
 
 // Wall-clock seconds from `row` to the job's end, if its speed is known.
 std::optional<double> seconds_left(const Job& job, const TimeSettings& end, const Row& row);

@@ -1,6 +1,7 @@
 #include "cluster/leader/runs/placing.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/leader/crews/staffing.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -14,6 +15,7 @@ constexpr double kLeastPauseSeconds = 1;
 constexpr double kHour = 3600;
 constexpr Index kLeastBytesToRehearse = 20 << 20;  // of a rank's state
 constexpr double kStandbySeconds = 60;
+constexpr Index kRanksForEachTimedSpare = 4;
 
 using Workers = std::vector<Worker*>;
 
@@ -115,6 +117,11 @@ void stand_by(const Cluster& cluster, const Job& job, std::vector<Offer> offers)
   }
 }
 
+bool is_getting_under_way(const Job& job) {
+  return std::ranges::count(job.run->statuses, SolverPhase::starting, &SolverStatus::phase) > 0 ||
+         job.progress().verified < job.next.attempt->replay_to;
+}
+
 std::string cause_of_going(const Workers& going) {
   std::set<NodeName> drained, stopped;
   for (const Worker* worker : going)
@@ -155,6 +162,9 @@ void place_ranks(Cluster& cluster, Job& job, std::span<Worker* const> idle, Room
   const AttemptRecord& attempt = *job.next.attempt;
   const bool only_catches_up = job.life().stop() != Stop::none;
   const Workers spares = spares_among(cluster, job, idle, room);
+  if (const Index ranks = attempt.layout.ranks(); ranks >= kFewestWithSpares)
+    for (Worker* const spare : spares | std::views::take(ranks / kRanksForEachTimedSpare))
+      keep_timed(cluster, *spare);
   const Past past = past_of(cluster, job);
   const Members members = members_of(cluster, job, past);
   const Index troubled = std::ssize(members.faulty) + std::ssize(members.going);
@@ -196,6 +206,8 @@ void place_ranks(Cluster& cluster, Job& job, std::span<Worker* const> idle, Room
     if (worker->record.slow == "network") job.left_for_its_link = {worker->name(), cluster.now};
 
   if (plan_takeover(cluster, job, crew, cause, !is_forced) || only_catches_up) return;
+  // It could not stop yet anyway, and by then a takeover may have made that needless.
+  if (is_forced && choice && !choice->shrinks && is_getting_under_way(job)) return;
   if (!is_forced) {
     job.move = plan_of(crew);
     reserve(cluster, job, crew);

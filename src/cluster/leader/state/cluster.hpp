@@ -64,8 +64,10 @@ struct Worker {
   double unreached_until = kLongAgo;
   std::string note;  // the last thing that went wrong with it
 
-  std::vector<float> times;      // as Load has them, since it joined its attempt
-  std::optional<double> probed;  // the worst that it has timed since it worked; 1 once it is sound
+  std::vector<float> times;       // as Load has them, since it joined its attempt
+  std::optional<double> probed;   // its slowness at the fixed task, since it last worked
+  double sound_pace = 0;          // as in its Heartbeat
+  double timed_until = kLongAgo;  // a large job wants to know how quick it is
 
   std::vector<DatasetId> inventory;  // sorted
   std::vector<DatasetId> unlisted;   // the part of it that has no manifest
@@ -460,6 +462,8 @@ struct Cluster {
   double arrived_at = kLongAgo;  // when a worker last joined or returned, unless it keeps failing
   double floors_counted_at = kLongAgo;
   double room_wanted_until = kLongAgo;  // a job waits for disk that spare copies take
+  double usual_pace = 0;                // the median of the workers' sound paces
+  Index probes_until_recount = 0;
   bool reschedule = true;
   std::optional<std::string> lack_of_room_for_records;  // why no job may step, if none may
   double winds_down_until = kLongAgo;                   // jobs stop at a save, and none starts
