@@ -124,7 +124,8 @@ class PeerLinks::Exchange {
 
   void dismiss(Rank peer) {
     run([&] {
-      for (const Lane lane : {Lane::bulk, Lane::express}) joined_.at({peer, lane})->leave();
+      for (const Lane lane : {Lane::bulk, Lane::express})
+        joined_.extract({peer, lane}).mapped()->leave();
     });
   }
 

@@ -132,7 +132,7 @@ void Predecessor::fetch(std::string_view name, const Box& box, const Take& take)
       if (!BrickCoder::is_code_of(code, values))
         fail("\"{}\" changed while it was being handed over", name);
       take({values, form.has_profile ? profile.data() - brick.y.begin : nullptr});
-      if (brick.intersect(shared) == brick) parts_.erase({piece, number});
+      if (brick.intersect(shared) == brick) parts_.at({piece, number}) = {};
     }
     cells += shared.size();
   }
@@ -149,7 +149,9 @@ const Message& Predecessor::await_part(PartId id) {
     take_from(part.bytes(), std::span(&arrived, 1));
     parts_[arrived] = std::move(part);
   }
-  return parts_.at(id);
+  const Message& part = parts_.at(id);
+  if (!part.allocated()) fail("\"{}\" is read twice in a takeover", pieces_.at(id[0]).array);
+  return part;
 }
 
 }  // namespace millrace::inline solver

@@ -98,7 +98,7 @@ class Predecessor final : public ArraySource {
   Rank peer_;
   HandoverTags tags_;
   std::vector<Piece> pieces_;
-  std::map<PartId, Message> parts_;  // that have come, and have not been read whole
+  std::map<PartId, Message> parts_;  // that have come; empty once they have been read whole
   BrickCoder coder_;
 };
 

@@ -28,8 +28,9 @@ constexpr Seconds kLookAgainAfter{0.002};
 constexpr Index kNearSteps = 2;
 // One that gains nothing in so many steps is no quicker than the job, which has to wait for it.
 constexpr Index kStepsWithoutGain = 3;
-// Saves by the clock are put off meanwhile.
+// Saves by the clock are put off meanwhile, and a machine that has had notice is about to go.
 constexpr double kLongestShadowingSeconds = 20;
+constexpr double kLongestChaseSeconds = 4;  // of those, once the state has been read
 // Of the memory that is free, for the state or the messages that are on their way.
 constexpr Index kPartOfFreeMemory = 4;
 
@@ -49,13 +50,17 @@ class Chase {
  public:
   bool is_behind(Step step, const SuccessorNews& news) {
     if (news.stage == Stage::reading) return true;
+    const double now = monotonic_seconds();
+    began_ = std::min(began_, now);
     const Index lag = step - news.step;
     steps_without_gain_ = lag < least_lag_ ? 0 : steps_without_gain_ + 1;
     least_lag_ = std::min(least_lag_, lag);
-    return lag > kNearSteps && steps_without_gain_ < kStepsWithoutGain;
+    return lag > kNearSteps && steps_without_gain_ < kStepsWithoutGain &&
+           now - began_ < kLongestChaseSeconds;
   }
 
  private:
+  double began_ = INFINITY;
   Index least_lag_ = std::numeric_limits<Index>::max();
   Index steps_without_gain_ = 0;
 };
@@ -267,7 +272,7 @@ double Run::obstacle_to(Shadowing& shadowing) {
   if (shadowing.predecessor != nullptr) return 0;
   std::optional<Rank> lost = shadowing.links.lost_shadow();
   if (lost == counterpart_in(team_.layout) ||
-      (shadowing.successor && shadowing.successor->news().stage == Stage::failed))
+      (!lost && shadowing.successor && shadowing.successor->news().stage == Stage::failed))
     lost = team_.rank();
   if (lost) return kFirstLost + static_cast<double>(lost->value);
   if (!leads()) return 0;

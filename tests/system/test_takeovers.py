@@ -71,7 +71,21 @@ def test_spares_take_over_from_drained_workers_while_the_others_keep_their_proce
         for name in leaving:
             cluster.command("drain", name, "--undo")
     assert status["attempt"] == 1
-    assert " took over from " in cluster.command("logs", job).stdout
+    log = cluster.command("logs", job).stdout
+    assert " took over from " in log and "called off" not in log
+    expect_the_bits_of_an_undisturbed_job(cluster, job, case, tmp_path)
+
+
+def test_a_rank_can_move_back_to_the_worker_that_it_left(start_cluster, case, tmp_path):
+    cluster = start_cluster(workers=5)
+    job, status = start_job(cluster, case)
+    for _ in range(4):
+        leaving = status["nodes"][1]
+        cluster.command("drain", leaving)
+        status = cluster.wait_for(job, lambda now: now["nodes"] and leaving not in now["nodes"])
+        cluster.command("drain", leaving, "--undo")
+        wait_until(lambda: leaving not in solvers_of(cluster))
+    assert status["attempt"] == 1 and len(status["takeovers"]) == 4
     expect_the_bits_of_an_undisturbed_job(cluster, job, case, tmp_path)
 
 

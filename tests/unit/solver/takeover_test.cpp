@@ -26,6 +26,8 @@ every_steps = 1000000
 [statistics]
 start_time = 0.0
 every_steps = 3
+[[statistics.averages]]
+keep = ["x"]
 [[scalars]]
 name = "heat"
 bottom_value = 1.0
