@@ -22,7 +22,7 @@ no prediction of a step. The constants were chosen on the first three, and the l
 | As it was: 4% spares, and moves that stop the job | 483 | 891 | 891 | 859 |
 | Moves that it steps through | 461 | 794 | 828 | 826 |
 | 10% spares | 462 | 828 | 763 | 757 |
-| 0.05 s for each rank in place of 0.25, and estimates over 15 s in place of 30 | 449 | 739 | 736 | 746 |
+| 0.05 s for each rank, in place of 0.25, and estimates over 15 s in place of 30 | 449 | 739 | 736 | 746 |
 | Spares are timed | 433 | 696 | 737 | 712 |
 | **The job starts on those that were timed as quickest** | **448** | **554** | **720** | **720** |
 
@@ -35,7 +35,7 @@ no prediction of a step. The constants were chosen on the first three, and the l
 | That, and 2 s in place of the 6 s that excuse a freeze | 437 | 584 | 733 | 742 |
 | Moves that cost nothing, made at any gain | 401 | 544 | 642 | 676 |
 
-Differences under 20 are noise. Neither half is worth much alone: more spares and better knowledge gain 4% on the later steps while moves stop the job, and cheap moves gain 4% with the old spares. Together they gain 19%.
+A rank's price is now a twentieth of the pause, since 0.05 s lost 2.2% to short spells in `Crowds`, whose pauses are 5 s. Differences under 20 are noise. Neither half is worth much alone: more spares and better knowledge gain 4% on the later steps while moves stop the job, and cheap moves gain 4% with the old spares. Together they gain 19%.
 
 **I had expected that moving every 10 to 20 s would pay.** It does not: the rule's own pace, about every 35 s, is as good, since a move still costs a second and evidence of a few seconds is mostly noise. So the budget and
 the 6 s stay. Even free moves leave the step at five times the median machine's, because a machine that is usually sound can take 1 s over a single step. No placing cures that.
@@ -57,6 +57,9 @@ The shadow runs the code of any rank, with its sends dropped. Whatever its prede
 - **A successor that is no quicker than the job never catches up,** as in a drain among equal machines. Once it has gained nothing for three steps the job waits for it, which costs what the old move did.
   A required save ends the shadowing in the same way, so no shadow ever saves.
 - **The two solvers' sums are compared before the change.** That checks the passage, the copies and the spare's arithmetic at once. If they differ, either may be wrong, and the job goes back to its save.
+
+The unit tests passed at once, and so did every comparison of bits. A run of 60 drains with kills did not: a rank that moved back to the worker which it had left was told everything twice,
+since its predecessor still had a line to that seat. It cost only a takeover that was called off, which no test had looked for.
 
 Only rank 0 and the ranks that move now tell the leader of a takeover. Before, every worker sent three heartbeats for each.
 

@@ -170,6 +170,7 @@ struct Leader::State {
     round_at = cluster.now + kRoundSeconds;
     const double seconds = cluster.now - std::exchange(counted_at, cluster.now);
     cluster.reschedule = true;
+    order_timings(cluster);
     for (auto& [id, job] : cluster.jobs) {
       count_time(job, seconds);
       if (job.run) choose_pace_of_saves(cluster, job);

@@ -23,7 +23,7 @@ TEST(SpareSpeeds, AFirstJobLeavesOutMoreMachinesOnlyIfTheyWereTimedAsSlow) {
   for (const auto& [speed, stepping] : {std::pair{0.98, 48}, {0.5, 45}}) {
     World world(50, 1);
     for (const Index slow : {1, 2, 3, 4, 5}) world.machine(slow).speed = speed;
-    world.run_for(10);
+    world.run_for(100);
     const Json status = world.status(submit_large(world, 50));
     EXPECT_EQ(status["workers"], stepping);
     const auto nodes = status["nodes"].get<std::set<NodeName>>();

@@ -8,9 +8,10 @@
 namespace millrace::leader {
 namespace {
 
-// Seconds on top of the pause. The first leaves alone a machine that was slowest only by chance.
+// Of the pause, which is that of the slowest to move. It also leaves alone a machine that was
+// slowest only by chance.
 constexpr double kPriceOfEachRank = 0.05;
-constexpr double kPriceOfOtherBits = 15;
+constexpr double kPriceOfOtherBits = 15;  // in seconds
 // Every move must promise to earn the surcharge for what is owed. But the greater its share of a
 // step, the less of that must first have been lost, and from this share on, none.
 constexpr double kUrgentShare = 0.5;
@@ -127,7 +128,7 @@ std::optional<Choice> choose(const Past& past, const Options& options) {
   for (; count >= std::max<Index>(forced, 1); include(staying, past.loads[order[--count]]))
     consider({.movers = {order.begin(), order.begin() + count},
               .saving = compare(past, before, staying, coming[count - 1])},
-             options.takeover_pause + kPriceOfEachRank * static_cast<double>(count));
+             options.takeover_pause * (1 + kPriceOfEachRank * static_cast<double>(count)));
 
   if (options.smaller)
     consider({.shrinks = true, .saving = replay(past, *options.smaller)},

@@ -21,7 +21,9 @@ constexpr double kSoundSlowness = 1.4;
 constexpr double kNeverIdle = 0.95;  // busy for that share of a step
 constexpr double kShortestHalfLife = 45;
 constexpr double kWorthProbing = 1.15;
-constexpr double kTimedSeconds = 60;
+constexpr double kHeartbeatsBetweenTimings = 90;  // of a large cluster's idle workers
+constexpr double kHalfLifeOfATiming = 3;
+constexpr double kOverdueSeconds = 5;      // since a timing
 constexpr Index kRecountsOfUsualPace = 8;  // while each worker is timed once
 constexpr double kSlowDiskSlowness = 1.2;  // times the slowest of the others
 // Time that a link holds up counts once it has been this share of the step for longer than a save
@@ -35,6 +37,10 @@ constexpr double kStoreMarksSeconds = 10;
 double recent_slowness(const Worker& worker) {
   const Index count = std::min(kRecentSeconds, std::ssize(worker.times));
   return median({worker.times.end() - count, worker.times.end()});
+}
+
+double age_of_speed(const Cluster& cluster, const Worker& worker) {
+  return std::max(cluster.steady_date() - worker.record.measured, 0.0);
 }
 
 void set_slowness(const Cluster& cluster, Worker& worker, double slowness) {
@@ -223,8 +229,7 @@ double slowness_of(const Cluster& cluster, const Worker& worker) {
   const double known_for = worker.is_named() ? record.measured - record.slow_since : 0;
   const double half_life = std::max(std::max(1.5 * known_for, kShortestHalfLife),
                                     record.slow == "network" ? 0 : kIdleMemorySeconds);
-  const double age = std::max(cluster.steady_date() - record.measured, 0.0);
-  return std::pow(record.speed, -std::exp2(-age / half_life));
+  return std::pow(record.speed, -std::exp2(-age_of_speed(cluster, worker) / half_life));
 }
 
 bool is_slow(const Cluster& cluster, const Worker& worker) {
@@ -266,12 +271,15 @@ bool should_be_timed(const Cluster& cluster, const Worker& worker) {
   const bool is_large = std::ssize(cluster.workers) >= kFewestWithSpares;
   if (!worker.probed) return is_large || slowness_of(cluster, worker) > kWorthProbing;
   return (worker.is_named() && *worker.probed >= kSoundSlowness) ||
-         (is_large && cluster.steady_date() - worker.record.measured > kIdleMemorySeconds);
+         (is_large &&
+          age_of_speed(cluster, worker) > kHeartbeatsBetweenTimings * heartbeat_seconds(cluster));
 }
 
-void keep_timed(Cluster& cluster, Worker& worker) {
-  if (std::exchange(worker.timed_until, cluster.now + kTimedSeconds) <= cluster.now)
-    cluster.to_order.insert(worker.name());
+void order_timings(Cluster& cluster) {
+  for (const auto& [name, worker] : cluster.workers)
+    if (worker.idle && worker.up() && should_be_timed(cluster, worker) &&
+        (!worker.probed || age_of_speed(cluster, worker) > kOverdueSeconds))
+      cluster.to_order.insert(name);
 }
 
 // The task cannot see all that slows a job, such as a link. So a better timing takes off only the
@@ -280,7 +288,8 @@ void take_probe(Cluster& cluster, Worker& worker, double pace) {
   if (!should_be_timed(cluster, worker)) return;
   const double timed = usual_pace(cluster) / pace;
   const double before = worker.probed.value_or(timed);
-  const double shown = worker.probed.emplace(std::sqrt(before * timed));
+  const double kept = std::exp2(-age_of_speed(cluster, worker) / kHalfLifeOfATiming);
+  const double shown = worker.probed.emplace(timed * std::pow(before / timed, kept));
   const double known = worker.record.speed == 0 ? 0 : slowness_of(cluster, worker);
   set_slowness(cluster, worker, std::max(known * shown / before, shown));
   if (!worker.is_named() || is_slow(cluster, worker)) return;

@@ -30,8 +30,8 @@ Past past_of(const Cluster& cluster, const Job& job);
 // Whether a worker should time a fixed task: as a large job's spare, as one of a large cluster's
 // idle workers whose speed is not known, or to show that it has recovered.
 bool should_be_timed(const Cluster& cluster, const Worker& worker);
-// Has it do so for the next minute, while it is idle.
-void keep_timed(Cluster& cluster, Worker& worker);
+// Tells those that should, and have yet to answer. Call it once a second.
+void order_timings(Cluster& cluster);
 // Takes in its pace at that task.
 void take_probe(Cluster& cluster, Worker& worker, double pace);
 

@@ -164,7 +164,7 @@ void place_ranks(Cluster& cluster, Job& job, std::span<Worker* const> idle, Room
   const Workers spares = spares_among(cluster, job, idle, room);
   if (const Index ranks = attempt.layout.ranks(); ranks >= kFewestWithSpares)
     for (Worker* const spare : spares | std::views::take(ranks / kRanksForEachTimedSpare))
-      keep_timed(cluster, *spare);
+      spare->timed_until = cluster.now + kStandbySeconds;
   const Past past = past_of(cluster, job);
   const Members members = members_of(cluster, job, past);
   const Index troubled = std::ssize(members.faulty) + std::ssize(members.going);
