@@ -151,13 +151,16 @@ int FringeFlow<Real>::advance(int signal, std::optional<double> size, bool watch
   if (precursor_) precursor_->integrator.finish_step(dt);
   const int received = main_.finish_step(dt, &*blend_);
   verify_inflow();
-  if (watched) await_ghosts();
+  if (watched) for_each_integrator([](Integrator<Real>& each) { each.await_ghosts(); });
   return received;
 }
 
 template <class Real>
-void FringeFlow<Real>::await_ghosts() {
-  for_each_integrator([](Integrator<Real>& each) { each.await_ghosts(); });
+void FringeFlow<Real>::forget_messages() {
+  for_each_integrator([](Integrator<Real>& each) {
+    each.await_ghosts();
+    each.stepper().forget_messages();
+  });
 }
 
 template <class Real>

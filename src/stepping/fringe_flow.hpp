@@ -20,7 +20,7 @@ class FringeFlow {
   void renumber(Step step, double time);
 
   int advance(int signal, std::optional<double> size, bool watched);
-  void await_ghosts();
+  void forget_messages();
   void settle();
   void verify() const;
 

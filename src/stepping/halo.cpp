@@ -108,6 +108,12 @@ void Halo<Real>::round_for(GhostNeeds needs) {
 }
 
 template <class Real>
+void Halo<Real>::forget_messages() const {
+  for (const Neighbour& neighbour : neighbours_)
+    for (const Stream* stream : {&neighbour.out, &neighbour.in}) stream->past.forget();
+}
+
+template <class Real>
 Box Halo<Real>::filled(std::optional<int> face) const {
   const auto along = [&](Range own, int axis) {
     return Range{own.begin - depth_, own.end + depth_ + (face == axis ? 1 : 0)};

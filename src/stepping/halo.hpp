@@ -59,8 +59,10 @@ class Halo {
   // Waits for as much of the last `send`'s halo as `part`. All must be received before the next.
   void receive(const HaloFields<Real>& fields, HaloPart part = HaloPart::all);
 
-  // Nothing may be in flight.
+  // For these two, nothing may be in flight.
   void round_for(GhostNeeds needs);
+  // A float message's code depends on the one before, but the next will be as a new Halo's first.
+  void forget_messages() const;
 
   void exchange(const HaloFields<Real>& fields) {
     send(fields, [](Index, Range) {});
@@ -89,7 +91,7 @@ class Halo {
     Boxes boxes;
     Side side;  // on which they are ghosts
     GhostPlan plan;
-    PastMisses past;
+    mutable PastMisses past;
     std::vector<GhostCoder<Real>> coders;  // for each thread
     std::vector<Message> messages;         // likewise, while they are written
     std::vector<Settled> settled;          // of each

@@ -81,7 +81,14 @@ int Simulation::advance_unwatched(int signal) {
 }
 
 void Simulation::await_ghosts() {
-  state_->with([](auto& s) { s.await_ghosts(); });
+  state_->with([](auto& s) {
+    if constexpr (requires { s.stepper(); }) {
+      s.await_ghosts();
+      s.stepper().forget_messages();
+    } else {
+      s.forget_messages();
+    }
+  });
 }
 
 void Simulation::settle() {

@@ -104,6 +104,8 @@ class Simulation {
   // Likewise, but the flow's ghosts are not valid until they are awaited, as `settle` and the next
   // step do.
   int advance_unwatched(int signal);
+  // Afterwards no message depends on an earlier one, so a rank's image may take its place. That
+  // makes the next step's messages longer.
   void await_ghosts();
 
   // Waits for the diagnostics of every step so far. It changes no later bit.

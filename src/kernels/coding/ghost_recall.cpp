@@ -220,6 +220,11 @@ PastMisses::PastMisses(const GhostPlan& plan, Index planes) : sums_(planes) {
   words_ = BufferOf<float>((planes + 1) * pitch_);
 }
 
+void PastMisses::forget() {
+  std::ranges::fill(words_.span(), 0);
+  std::ranges::fill(sums_, 0);
+}
+
 GhostRecall::GhostRecall(const GhostPlan& given, PastMisses& kept)
     : cells(given.cells), past(&kept), runs(runs_of(given)), weights(runs.size() * kClues) {
   for (BufferOf<float>* values : {&now, &last, &last_below})

@@ -19,6 +19,8 @@ class PastMisses {
   PastMisses() = default;
   PastMisses(const GhostPlan& plan, Index planes);
 
+  void forget();
+
   float* of_plane(Index j) { return &words_[j * pitch_]; }
   std::uint32_t& sum(Index j) { return sums_[j]; }
   Index pitch() const { return pitch_; }
