@@ -4,9 +4,11 @@
 
 #include <cstring>
 #include <new>
+#include <utility>
 
 #include "base/error.hpp"
 #include "base/machine.hpp"
+#include "base/sparse_buffer.hpp"
 
 namespace millrace::inline base {
 namespace {
@@ -15,6 +17,15 @@ constexpr std::size_t kSmallestMapped = std::size_t{2} << 20;  // one huge page
 constexpr std::align_val_t kAlignment{kVectorDoubles * sizeof(double)};
 
 thread_local PageReserve* reserve = nullptr;
+
+struct WithoutReserve {
+  WithoutReserve() = default;
+  WithoutReserve(const WithoutReserve&) = delete;
+  WithoutReserve& operator=(const WithoutReserve&) = delete;
+  ~WithoutReserve() { reserve = before; }
+
+  PageReserve* before = std::exchange(reserve, nullptr);
+};
 
 template <class Real>
 Real* allocate(Index size) {
@@ -47,6 +58,21 @@ void BufferOf<Real>::Release::operator()(Real* data) const {
 
 template class BufferOf<double>;
 template class BufferOf<float>;
+
+template <class Real>
+SparseBuffer<Real>::SparseBuffer(Index size) {
+  const WithoutReserve meanwhile;
+  buffer_ = BufferOf<Real>(size);
+}
+
+template <class Real>
+SparseBuffer<Real>::~SparseBuffer() {
+  const WithoutReserve meanwhile;
+  buffer_ = {};
+}
+
+template class SparseBuffer<double>;
+template class SparseBuffer<float>;
 
 PageReserve::PageReserve() { reserve = this; }
 

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/sparse_buffer.hpp"
 #include "kernels/flow/slots.hpp"
 
 namespace millrace::inline stepping {
@@ -52,7 +53,7 @@ class SheetPool {
   }
 
   Index slots_;
-  BufferOf<Real> buffer_;
+  SparseBuffer<Real> buffer_;
   std::vector<Sheet<Real>> free_;
   Index space_ = 0;   // of a slot
   Index origin_ = 0;  // the place in that of the tile's first cell

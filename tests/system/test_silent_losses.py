@@ -2,6 +2,9 @@
 
 import signal
 import time
+from pathlib import Path
+
+from cluster import children_of
 
 # Its shards are large enough to be fetched ahead.
 TABLES = {
@@ -42,3 +45,19 @@ def test_a_spare_begins_from_the_shard_that_it_fetched_during_the_silence(
     assert "begins from the shard that was fetched ahead" in log.read_text()
     assert cluster.status(job)["last_hour"]["losses"] > 0
     assert "% losses" in cluster.command("status", job).stdout
+
+
+def test_a_solver_that_goes_back_to_a_save_takes_no_more_memory(start_cluster, case):
+    def resident(worker):
+        [solver] = children_of(worker["pid"])
+        return int(Path(f"/proc/{solver}/statm").read_text().split()[1])
+
+    cluster = start_cluster(workers=3)
+    grid = {"size": [1.0, 2.0, 0.5], "cells": [96, 384, 48]}
+    job = cluster.submit(case(**TABLES | {"grid": grid, "checkpoint": {"every_steps": 10}}))
+    before = cluster.wait_for(job, lambda status: status["saved_step"] > 0)
+    [survivor], [lost] = (cluster.nodes(name=name) for name in before["nodes"])
+    pages = resident(survivor)
+    cluster.kill(lost)
+    cluster.wait_for(job, lambda status: status["attempt"] > 1 and status["state"] == "running")
+    assert resident(survivor) < 1.2 * pages

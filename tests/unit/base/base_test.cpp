@@ -12,6 +12,7 @@
 #include "base/json.hpp"
 #include "base/portable_math.hpp"
 #include "base/process.hpp"
+#include "base/sparse_buffer.hpp"
 #include "base/thread_pool.hpp"
 
 namespace millrace {
@@ -119,6 +120,15 @@ TEST(PageReserve, KeepsNothingWhileItIsClosed) {
   void* const kept = pages.take(kSize * sizeof(double));
   ASSERT_EQ(kept, place);
   pages.keep(kept, kSize * sizeof(double));
+}
+
+TEST(PageReserve, NeitherKeepsNorServesASparseBuffer) {
+  constexpr Index kSize = 1 << 20;
+  PageReserve pages;
+  std::ignore = SparseBuffer<double>(kSize).data();
+  EXPECT_EQ(pages.take(kSize * sizeof(double)), nullptr);
+  const double* const kept = Buffer(kSize).data();
+  EXPECT_NE(SparseBuffer<double>(kSize).data(), kept);
 }
 
 TEST(Buffer, IsZeroedAndAlignedAtEverySize) {
