@@ -8,13 +8,25 @@
 namespace millrace::inline solver {
 namespace {
 
-constexpr Index kReaders = 6;
+constexpr int kReaders = 6;
 constexpr Index kLeastValuesEach = Index{1} << 17;
+
+// Where nothing is waited for, readers beyond the cores only take more memory, and time to clear
+// it.
+int count_readers(const Manifest& manifest, const SolverLaunch& launch) {
+  const Assignment& assignment = launch.assignment;
+  const Box block = assignment.layout.block(assignment.rank, assignment.settings.grid);
+  const bool is_at_hand = std::ranges::any_of(manifest.shards, [&](const ShardRecord& shard) {
+    return shard.placement.owner == launch.node && !shard.pieces.empty() &&
+           shard.pieces.front().box == block;
+  });
+  return is_at_hand ? std::min(launch.threads, kReaders) : kReaders;
+}
 
 }  // namespace
 
 BeginningReader::BeginningReader(const Manifest& manifest, const SolverLaunch& launch) {
-  for (Index count = 0; count < kReaders; ++count)
+  for (int left = count_readers(manifest, launch); left > 0; --left)
     readers_.emplace_back(manifest, launch.assignment.directory, launch.key, launch.node,
                           launch.storage_folder);
 }
@@ -39,7 +51,8 @@ WordSum BeginningReader::share(
   // No two read the same brick.
   constexpr Index kPlanes = Bricks::kPlanes;
   const Range layers{box.y.begin / kPlanes, ceil_div(box.y.end, kPlanes)};
-  const Index parts = std::min({kReaders, box.size() / kLeastValuesEach, layers.size()});
+  const Index parts =
+      std::min({std::ssize(readers_), box.size() / kLeastValuesEach, layers.size()});
   if (parts < 2) return read(readers_.front(), box);
   std::vector<std::future<WordSum>> reads;
   for (Index part = 0; part < parts; ++part) {
