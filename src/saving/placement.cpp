@@ -24,12 +24,11 @@ class Census {
  public:
   explicit Census(std::span<const StorageNode> nodes, Index cluster_size = 0)
       : nodes_(nodes), is_large_(std::max(cluster_size, size()) >= kNodesForWideCode) {
-    std::unordered_map<std::string_view, Index> racks;
     numbers_.reserve(nodes.size());
     for (const StorageNode& node : nodes) {
       numbers_.emplace(node.name, std::ssize(rack_of_));
       Index rack = std::ssize(rack_sizes_);
-      if (!node.rack.empty()) rack = racks.emplace(node.rack, rack).first->second;
+      if (!node.rack.empty()) rack = labelled_racks_.emplace(node.rack, rack).first->second;
       if (rack == std::ssize(rack_sizes_)) rack_sizes_.push_back(0);
       ++rack_sizes_[rack];
       rack_of_.push_back(rack);
@@ -48,8 +47,8 @@ class Census {
     return found == numbers_.end() ? kAbsent : found->second;
   }
   Index find_rack(const std::string& label) const {
-    const auto found = std::ranges::find(nodes_, label, &StorageNode::rack);
-    return label.empty() || found == nodes_.end() ? kAbsent : rack_of(found - nodes_.begin());
+    const auto found = labelled_racks_.find(label);
+    return found == labelled_racks_.end() ? kAbsent : found->second;
   }
   Index rack_of(Index node) const { return rack_of_[node]; }
   Index rack_size(Index rack) const { return rack_sizes_[rack]; }
@@ -90,6 +89,7 @@ class Census {
   std::span<const StorageNode> nodes_;
   bool is_large_;
   std::unordered_map<std::string_view, Index> numbers_;
+  std::unordered_map<std::string_view, Index> labelled_racks_;
   std::vector<Index> rack_of_;
   std::vector<Index> rack_sizes_;
   mutable std::vector<Index> counts_;  // by rack; all are 0 outside count_by_rack
@@ -272,20 +272,24 @@ std::vector<Placement> place_shards(std::span<const NodeName> owners,
                                     std::span<const StorageNode> others, Index cluster_size,
                                     const Stretch& stretch, bool is_lean) {
   const Census census(nodes, cluster_size);
+  const Census outside(others);
   const auto rack_of_other = [&](const NodeName& name) {
-    const auto found = std::ranges::find(others, name, &StorageNode::name);
-    return found == others.end() ? kAbsent : census.find_rack(found->rack);
+    const Index other = outside.find(name);
+    return other == kAbsent ? kAbsent : census.find_rack(others[other].rack);
   };
   const std::vector<Index> ring = ring_of(census);
   std::vector<Index> place_in_ring(ring.size());
   for (Index place = 0; place < census.size(); ++place) place_in_ring[ring[place]] = place;
 
+  // Owners that are not on the ring are spread evenly round it.
+  const Index absent = std::ranges::count(owners, kAbsent, std::bind_front(&Census::find, &census));
   std::vector<HolderChoice> choices;
   choices.reserve(owners.size());
-  for (const NodeName& name : owners) {
+  for (Index turn = 0; const NodeName& name : owners) {
     const Index owner = census.find(name);
     if (owner == kAbsent)
-      choices.emplace_back(census, ring, std::ssize(choices), owner, rack_of_other(name), is_lean);
+      choices.emplace_back(census, ring, turn++ * census.size() / absent, owner,
+                           rack_of_other(name), is_lean);
     else
       choices.emplace_back(census, ring, place_in_ring[owner], owner, census.rack_of(owner),
                            is_lean);

@@ -8,6 +8,8 @@
 #include "cluster/leader/data/spare_room.hpp"
 #include "cluster/leader/machines/disks.hpp"
 #include "cluster/leader/machines/health.hpp"
+#include "cluster/leader/machines/speeds.hpp"
+#include "saving/copy.hpp"
 #include "saving/rebuilding.hpp"
 
 namespace millrace::leader {
@@ -17,6 +19,9 @@ namespace {
 constexpr Index kSavesOfAmpleRoom = 3;
 constexpr double kWaitForRoomSeconds = 20;
 constexpr double kLongestWaitForRoomSeconds = 60;  // while disks go on filling and emptying
+// Beyond these, the other holders would lose more than the slow ones gain.
+constexpr double kLeastSlownessRelieved = 1.15;
+constexpr std::size_t kNodesForEachRelieved = 6;
 
 using Nodes = std::vector<StorageNode>;
 using Placements = std::vector<Placement>;
@@ -33,6 +38,12 @@ Placements place_on(const Cluster& cluster, const Job& job, const Nodes& nodes) 
   return place_within_reach(cluster, owners, nodes, members,
                             stretch_for(cluster, job, nodes, job.run->estimate.state_bytes),
                             is_lean);
+}
+
+Sites sites_of(const Nodes& nodes) {
+  Sites sites;
+  for (const StorageNode& node : nodes) sites[node.name] = {node.rack};
+  return sites;
 }
 
 bool is_as_safe(const Cluster& cluster, const Placements& these, const Placements& others,
@@ -92,8 +103,7 @@ Placements place_again(const Cluster& cluster, Job& job, const Nodes& nodes) {
     if (Placements on_rest = place_on(cluster, job, rest); is_as_safe(cluster, on_rest, fresh))
       fresh = std::move(on_rest);
 
-  Sites sites;
-  for (const StorageNode& node : up_nodes(cluster)) sites[node.name] = {node.rack};
+  const Sites sites = sites_of(up_nodes(cluster));
   const Targets targets(std::move(rest));
   const Protection goal = protection_of(fresh, up_nodes(cluster));
   Placements patched = fresh;
@@ -159,6 +169,44 @@ bool fit(const Cluster& cluster, const Placements& placements, Index shard_bytes
   });
 }
 
+Nodes without_the_slowest(const Cluster& cluster, Nodes nodes) {
+  std::vector<std::pair<double, std::string_view>> slow;
+  for (const StorageNode& node : nodes) {
+    const Worker& worker = cluster.workers.at(node.name);
+    if (const double slowness = slowness_of(cluster, worker); slowness > kLeastSlownessRelieved)
+      slow.emplace_back(slowness, worker.name());
+  }
+  std::ranges::sort(slow, std::greater());
+  slow.resize(std::min(slow.size(), nodes.size() / kNodesForEachRelieved));
+  std::unordered_set<std::string_view> names;
+  for (const auto& [slowness, name] : slow) names.insert(name);
+  std::erase_if(nodes, [&](const StorageNode& node) { return names.contains(node.name); });
+  return nodes;
+}
+
+// The steps wait for the machine that a save keeps busy longest, and holding fragments is nearly
+// half of that work. So the slowest hold none, of each shard that is as safe and as small without
+// them. journal/cost-of-a-loss.md has the figures.
+Placements place_on_the_quick(const Cluster& cluster, const Job& job, const Nodes& nodes) {
+  const Estimate& estimate = job.run->estimate;
+  Placements even = place_on(cluster, job, nodes);
+  if (estimate.state_bytes <= kLargestLightShard) return even;
+  const Nodes quick = without_the_slowest(cluster, nodes);
+  if (quick.size() == nodes.size()) return even;
+
+  const Nodes up = up_nodes(cluster);
+  const Protection goal = protection_of(even, up);
+  const Sites sites = sites_of(up);
+  Placements relieved = place_on(cluster, job, quick);
+  for (std::size_t rank = 0; rank < even.size(); ++rank)
+    if (storage_factor(relieved[rank]) > storage_factor(even[rank]) ||
+        !(protection_at(relieved[rank], sites) >= goal))
+      relieved[rank] = even[rank];
+  return fit(cluster, relieved, estimate.state_bytes, kSavesOfAmpleRoom * estimate.save_disk_bytes)
+             ? relieved
+             : even;
+}
+
 // Fewer holders take more each, and what a save has sent stays when it is placed again. So on tight
 // disks it does not follow holders that fill and empty one by one, but waits for them to settle.
 bool awaits_room(const Cluster& cluster, const Job& job, const Nodes& nodes) {
@@ -181,6 +229,9 @@ bool awaits_room(const Cluster& cluster, const Job& job, const Nodes& nodes) {
 void place_saves(Cluster& cluster, Job& job) {
   LiveAttempt& run = *job.run;
   const bool in_flight = !run.saves.empty();
+  // Until workers can be told of the last commit, they would send that save again to new holders.
+  if (!in_flight && run.placed_as_of >= 0 && job.durable->progress.saved() < job.progress().saved())
+    return;
   const Index changes = cluster.storage_changes + cluster.health_changes;
   // There is one wait for each spell of changes.
   if (!run.awaits_room_until && !cluster.storage_basis.disks_are_changing)
@@ -197,7 +248,7 @@ void place_saves(Cluster& cluster, Job& job) {
   }
   run.awaits_room_until.reset();
   Placements placements =
-      in_flight ? place_again(cluster, job, nodes) : place_on(cluster, job, nodes);
+      in_flight ? place_again(cluster, job, nodes) : place_on_the_quick(cluster, job, nodes);
   for (Rank rank; rank.value < std::ssize(job.placements); ++rank) {
     if (placements[rank.value] == job.placements[rank.value]) continue;
     ++job.placement_changes;
