@@ -6,6 +6,7 @@
 #include "base/json.hpp"
 #include "saving/kept/courier.hpp"
 #include "saving/protection_run.hpp"
+#include "saving/rebuilding.hpp"
 #include "saving/storage_server.hpp"
 
 namespace millrace::inline saving {
@@ -21,19 +22,17 @@ class TaskQueue {
   ~TaskQueue() {
     std::unique_lock lock(mutex_);
     is_closing_ = true;
-    for (Entry& entry : entries_) entry.stop.request_stop();
+    for (Entry& entry : entries_) entry.stops.whole.request_stop();
     emptied_.wait(lock, [&] { return entries_.empty(); });
   }
 
   void add(ProtectTask task, std::function<void(ProtectResult)> done) {
     const std::lock_guard lock(mutex_);
     Entry entry{std::move(task), std::move(done)};
-    // A new shard's placement changes when a holder is lost: do not wait for that holder first.
+    entry.stops.holders.resize(entry.task.record.placement.holders.size());
     for (Entry& older : entries_)
-      if (older.shard() == entry.shard() &&
-          (older.is_repair() || older.task.record.placement != entry.task.record.placement))
-        older.stop.request_stop();
-    if (is_closing_) entry.stop.request_stop();
+      if (older.shard() == entry.shard()) older.give_way_to(entry.task.record.placement);
+    if (is_closing_) entry.stops.whole.request_stop();
     entries_.push_back(std::move(entry));
     dispatch();
   }
@@ -52,12 +51,28 @@ class TaskQueue {
   struct Entry {
     ProtectTask task;
     std::function<void(ProtectResult)> done;
-    std::stop_source stop;
+    TaskStops stops;
     std::unique_ptr<Deadline> deadline = std::make_unique<Deadline>(kNoDeadline);
     std::jthread thread;  // once it runs
 
     ShardId shard() const { return {task.dataset, task.record.rank}; }
     bool is_repair() const { return task.source.has_value(); }
+
+    // A new shard's placement changes when a holder is lost or leaves. It must not wait for that
+    // holder first, but the fragments that keep their places need not be sent again.
+    void give_way_to(const Placement& next) {
+      const Placement& present = task.record.placement;
+      if (!is_repair() && present == next) return;
+      bool keeps_any = false;
+      for (std::size_t place = 0; place < stops.holders.size(); ++place) {
+        const NodeName& holder = present.holders[place];
+        if (copy_on(next, holder) == copy_on(present, holder))
+          keeps_any = true;
+        else
+          stops.holders[place].request_stop();
+      }
+      if (is_repair() || !keeps_any) stops.whole.request_stop();
+    }
   };
 
   std::list<Entry>::iterator next_entry() {
@@ -106,10 +121,10 @@ class TaskQueue {
   void run(Entry& entry) {
     ProtectResult result{entry.task.dataset, entry.task.record};
     try {
-      const Store::Use use(store_, entry.task.dataset, entry.stop);
+      const Store::Use use(store_, entry.task.dataset, entry.stops.whole);
       if (!entry.task.only_checks) store_.note(entry.task.dataset);
       if (!entry.is_repair()) store_.note_written(Copy::whole(result.dataset, result.record));
-      result = run_protection(home_, entry.task, entry.stop.get_token(), *entry.deadline);
+      result = run_protection(home_, entry.task, entry.stops, *entry.deadline);
       if (!entry.task.only_checks && std::ranges::count(result.sound, home_.name) > 0)
         store_.note_sound(Copy::whole(result.dataset, result.record));
     } catch (const std::exception& error) {

@@ -38,6 +38,7 @@ constexpr double kFetchPatienceSeconds = 15 * kStoragePatience.count();
 struct Party {
   NodeName node;
   Copy copy;
+  std::stop_token stop;
   std::optional<BlockingLink> link;  // while it wants chunks, or has yet to say that they are safe
   bool is_sound = false;
   bool is_busy = false;  // it is to be called again
@@ -94,24 +95,25 @@ class Phases {
 
 class ProtectionRun {
  public:
-  ProtectionRun(const Home& home, const ProtectTask& task, std::stop_token stop, Deadline& deadline,
-                ProtectResult& result)
+  ProtectionRun(const Home& home, const ProtectTask& task, const TaskStops& stops,
+                Deadline& deadline, ProtectResult& result)
       : home_(home),
         task_(task),
         placement_(task.record.placement),
-        stop_(std::move(stop)),
+        stop_(stops.whole.get_token()),
         deadline_(deadline),
         result_(result),
         whole_(Copy::whole(task.dataset, task.record)),
         owner_{home.name, whole_} {
     for (Index i = 0; i < std::ssize(placement_.holders); ++i)
       if (!placement_.holders[i].empty())
-        holders_.push_back(
-            {placement_.holders[i], whole_.fragment_copy(placement_.data_fragments, i)});
+        holders_.push_back({placement_.holders[i],
+                            whole_.fragment_copy(placement_.data_fragments, i),
+                            stops.holders[i].get_token()});
   }
 
   void check() {
-    if (!placement_.owner.empty()) holders_.push_back({placement_.owner, whole_});
+    if (!placement_.owner.empty()) holders_.push_back({placement_.owner, whole_, stop_});
     offer();
     move_on();
     std::vector<Party*> wrong;
@@ -361,8 +363,8 @@ class ProtectionRun {
     const auto call = [&](Party& holder) {
       holder.is_busy = false;
       holder.attempt_call([&] {
-        holder.link.emplace(
-            connect_to_keeper(holder.node, task_.directory, home_.key, kStoragePatience, stop_));
+        holder.link.emplace(connect_to_keeper(holder.node, task_.directory, home_.key,
+                                              kStoragePatience, holder.stop));
         lower_link_priority(*holder.link);
         send(*holder.link, StorageRequest{.verb = StorageVerb::store,
                                           .copy = holder.copy,
@@ -559,8 +561,11 @@ void check_task(const Home& home, const ProtectTask& task) {
 
 }  // namespace
 
-ProtectResult run_protection(const Home& home, const ProtectTask& task, const std::stop_token& stop,
+ProtectResult run_protection(const Home& home, const ProtectTask& task, const TaskStops& stops,
                              Deadline& deadline) {
+  const std::stop_callback with_the_whole(stops.whole.get_token(), [&] {
+    for (std::stop_source holder : stops.holders) holder.request_stop();
+  });
   const double start = monotonic_seconds();
   ProtectResult result{task.dataset, task.record};
   double paused = 0;
@@ -571,7 +576,7 @@ ProtectResult run_protection(const Home& home, const ProtectTask& task, const st
       return result;
     }
     check_task(home, task);
-    ProtectionRun run(home, task, stop, deadline, result);
+    ProtectionRun run(home, task, stops, deadline, result);
     task.only_checks ? run.check() : run.run();
     paused = run.seconds_paused();
   } catch (const Unreadable& error) {
@@ -583,7 +588,9 @@ ProtectResult run_protection(const Home& home, const ProtectTask& task, const st
     if (dynamic_cast<const NoRoom*>(&error) != nullptr) result.full = {home.name};
     if (dynamic_cast<const WrongBits*>(&error) != nullptr) result.has_slipped = true;
   }
-  if (stop.stop_requested() && !result.error.empty()) {
+  const bool is_cut_short = stops.whole.stop_requested() ||
+                            std::ranges::any_of(stops.holders, &std::stop_source::stop_requested);
+  if (is_cut_short && !result.error.empty()) {
     result.error = "the task was cancelled";
     result.culprit.clear();
     result.failed.clear();

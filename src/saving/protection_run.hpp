@@ -4,6 +4,7 @@
 #include <atomic>
 #include <limits>
 #include <stop_token>
+#include <vector>
 
 #include "saving/keeper.hpp"
 
@@ -28,9 +29,15 @@ struct Home {
 using Deadline = std::atomic<double>;
 inline constexpr double kNoDeadline = std::numeric_limits<double>::infinity();
 
+// Calls off a task, or only its dealings with some of the holders in its placement.
+struct TaskStops {
+  std::stop_source whole;
+  std::vector<std::stop_source> holders;
+};
+
 // It reports every failure in the result. One holder's failure does not keep the others from their
 // fragments, so a second try has less to do.
-ProtectResult run_protection(const Home& home, const ProtectTask& task, const std::stop_token& stop,
+ProtectResult run_protection(const Home& home, const ProtectTask& task, const TaskStops& stops,
                              Deadline& deadline);
 
 }  // namespace millrace::inline saving::storage

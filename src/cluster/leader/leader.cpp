@@ -173,7 +173,6 @@ struct Leader::State {
     order_timings(cluster);
     for (auto& [id, job] : cluster.jobs) {
       count_time(job, seconds);
-      if (job.run) choose_pace_of_saves(cluster, job);
       if (job.run) measure_speeds(cluster, job);
       if (job.run) tell_pause(cluster, job);
     }
@@ -203,6 +202,7 @@ struct Leader::State {
                                                                           cluster.jobs.size());
     choose_storage();
     schedule(cluster);
+    choose_pace_of_saves(cluster);
   }
 
   // A late try must not accept a loss that has come to light since the first.

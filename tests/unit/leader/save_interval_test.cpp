@@ -135,6 +135,15 @@ TEST(SaveInterval, AMemberThatIsToldToEndHasTheSaveInFlightHurried) {
   run.world.run_until(hurries, 3);
 }
 
+TEST(SaveInterval, SoHasAHolderOfItsFragmentsAndAtOnce) {
+  Running run(1);
+  const Solver& solver = run.rank(3).solvers.front();
+  Machine& holder = run.world.machine(4);
+  ASSERT_TRUE(holder.solvers.empty());
+  holder.leaving = holder.has_news = true;
+  run.world.run_until([&] { return solver.duty.directive.hurries_saves; }, 0.75);
+}
+
 TEST(LastHour, ItsSharesFollowSavesLossesAndASlowMachine) {
   Churning run(1200);
   const auto share = [&](const char* part) {

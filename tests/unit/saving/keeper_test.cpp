@@ -151,6 +151,20 @@ TEST(Keeper, ANewPlacementCancelsTheWaitForASilentHolder) {
   expect_all_copies_sound(cluster, record);
 }
 
+TEST(Keeper, FragmentsThatKeepTheirPlacesAreNotSentAgain) {
+  StorageCluster cluster(12);
+  ShardRecord record = cluster.write(kSave, Rank(0), {{0, 64}, {0, 100}, {0, 101}});
+  cluster.keeper("node00").make_way_for({.step_seconds = 1});
+  auto first = cluster.begin_protecting(kSave, record);
+  const NodeName leaver = record.placement.holders[2], stayer = record.placement.holders[3];
+  ASSERT_TRUE(eventually([&] { return !cluster.keeper(stayer).inventory().empty(); }));
+  std::erase_if(cluster.nodes, [&](const StorageNode& node) { return node.name == leaver; });
+  record.placement = rebuilt_on(record.placement, cluster.nodes).value();
+  EXPECT_EQ(cluster.protect(kSave, record).error, "");
+  EXPECT_THAT(first.get().sound, testing::Contains(stayer));
+  expect_all_copies_sound(cluster, record);
+}
+
 TEST(Keeper, AShardThatWasDamagedBeforeItWasSentIsNeverAcknowledged) {
   for (const Index size : {1, 5}) {
     StorageCluster cluster(size);

@@ -49,7 +49,6 @@ void open_run(Cluster& cluster, Job& job) {
     run.members.push_back(&worker);
   }
   adopt_takeover(cluster, job);
-  choose_pace_of_saves(cluster, job);
   job.placements.clear();
   place_saves(cluster, job);
 }

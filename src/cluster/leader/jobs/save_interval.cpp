@@ -149,10 +149,18 @@ std::optional<double> save_interval(const Cluster& cluster, const Job& job) {
                                                 : interval;
 }
 
-// A takeover waits for the save in flight, and a worker that has been told to end cannot.
-void choose_pace_of_saves(const Cluster& cluster, Job& job) {
-  job.run->hurries_saves = seconds_between_failures(cluster, job) < kFrequentFailureSeconds ||
-                           std::ranges::any_of(job.run->members, &Worker::leaving);
+// A worker that has been told to end waits for the save in flight, if it has a rank or a copy.
+void choose_pace_of_saves(Cluster& cluster) {
+  std::set<JobId> awaited;
+  for (const auto& [name, worker] : cluster.workers) {
+    if (!worker.leaving || !worker.up()) continue;
+    if (worker.claim) awaited.insert(worker.claim->id.job);
+    for (const DatasetId& id : worker.inventory) awaited.insert(id.job);
+  }
+  for (auto& [id, job] : cluster.jobs)
+    if (job.run)
+      job.run->hurries_saves =
+          awaited.contains(id) || seconds_between_failures(cluster, job) < kFrequentFailureSeconds;
 }
 
 }  // namespace millrace::leader

@@ -23,7 +23,7 @@ double save_interval(std::span<const SaveTiming> timings, Index points, double b
 // Nothing if its case sets the schedule.
 std::optional<double> save_interval(const Cluster& cluster, const Job& job);
 
-// Decides whether a live job's saves go at full speed. It takes time in proportion to the job.
-void choose_pace_of_saves(const Cluster& cluster, Job& job);
+// Decides which live jobs' saves go at full speed.
+void choose_pace_of_saves(Cluster& cluster);
 
 }  // namespace millrace::leader
