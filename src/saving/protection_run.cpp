@@ -564,7 +564,7 @@ void check_task(const Home& home, const ProtectTask& task) {
 ProtectResult run_protection(const Home& home, const ProtectTask& task, const TaskStops& stops,
                              Deadline& deadline) {
   const std::stop_callback with_the_whole(stops.whole.get_token(), [&] {
-    for (std::stop_source holder : stops.holders) holder.request_stop();
+    for (const std::stop_source& holder : stops.holders) std::stop_source(holder).request_stop();
   });
   const double start = monotonic_seconds();
   ProtectResult result{task.dataset, task.record};

@@ -220,6 +220,9 @@ void Run::start_stepping(double unsaved_since) {
 }
 
 void Run::read_beginning(const Manifest& manifest, const std::function<void(ArraySource&)>& use) {
+  const double began = monotonic_seconds();
+  worker_.await_fetch();
+  status().pause.reading += monotonic_seconds() - began;
   BeginningReader reader(manifest, launch_);
   TimedSource arrays(reader, status().pause);
   try {

@@ -25,12 +25,17 @@ WorkerLine::WorkerLine(Descriptor socket) : link_(network_.adopt(std::move(socke
 void WorkerLine::on_frame(const Bytes& frame) {
   const Json order = parse_cbor(frame);
   const std::lock_guard lock(mutex_);
+  if (order.contains("fetched")) {
+    awaits_fetch_ = false;
+    return changed_.notify_all();
+  }
   const bool is_launch = order.contains("assignment");
   if (order.contains("key")) {
     key_.advance_to(order["key"].get<ClusterKey>().ring());
     if (!is_launch) return;
     launch_ = order.get<SolverLaunch>();
     launch_->key = key_;
+    awaits_fetch_ = launch_->awaits_fetch;
   }
   directive_ = is_launch ? Directive{} : order.get<Directive>();
   if (is_launch || directive_.is_over) ended_.request_stop();
@@ -60,6 +65,10 @@ void WorkerLine::await_directive(const std::function<bool(const Directive&)>& sa
   send();
   std::unique_lock lock(mutex_);
   if (!changed_.wait(lock, ended(), [&] { return satisfies(directive_); })) require_worker();
+}
+
+void WorkerLine::await_fetch() {
+  await_directive([this](const Directive& /*directive*/) { return !awaits_fetch_; });
 }
 
 void WorkerLine::sleep_for(Seconds delay) {

@@ -1,6 +1,7 @@
 // The solver's end of the link to its worker.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
@@ -22,6 +23,7 @@ class WorkerLine {
   Directive directive() const;
   // Sends what is pending before it waits, since the leader may need that to go on.
   void await_directive(const std::function<bool(const Directive&)>& satisfies);
+  void await_fetch();  // if the launch says that one is under way
   void sleep_for(Seconds delay);
 
   // The next update. Its status lasts; the rest is cleared once sent.
@@ -50,6 +52,7 @@ class WorkerLine {
   std::condition_variable_any changed_;
   std::optional<SolverLaunch> launch_;
   Directive directive_;
+  std::atomic<bool> awaits_fetch_ = false;
   bool has_hung_up_ = false;
   std::stop_source ended_;  // the present attempt; only the stepping thread replaces it
 

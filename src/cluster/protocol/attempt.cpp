@@ -29,7 +29,8 @@ MILLRACE_JSON(Alarm, step, is_exact, measure)
 MILLRACE_JSON(SolverStatus, phase, reason, suspect, by_damage, alarm, step, seconds_per_step,
               busy_seconds_per_step, send_seconds_per_step, save_error, save_error_step, damage,
               is_ready, first_step, phases, takeover, called_off, pause, awaits_save, timed_save)
-MILLRACE_JSON(SolverLaunch, assignment, node, storage_folder, key, threads, mesh, is_rehearsal)
+MILLRACE_JSON(SolverLaunch, assignment, node, storage_folder, key, threads, mesh, is_rehearsal,
+              awaits_fetch)
 
 // A row's own JSON is what users see, and has no seal.
 void to_json(Json& json, const SolverUpdate& value) {

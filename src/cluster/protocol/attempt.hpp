@@ -230,6 +230,8 @@ struct SolverLaunch {
   int threads = 1;
   Address mesh;               // its own
   bool is_rehearsal = false;  // it only gets ready, for a launch as any rank
+  // Its worker is still fetching a shard of its save. It reads nothing until a frame `fetched`.
+  bool awaits_fetch = false;
 };
 
 MILLRACE_HAS_JSON(AttemptId);

@@ -107,6 +107,10 @@ void AttemptRun::tend() {
     paths_.tend(placement_, directory_, monotonic_seconds());
 }
 
+void AttemptRun::tell_fetched() {
+  if (solver_) solver_->tell_fetched();
+}
+
 Foreground AttemptRun::foreground() const {
   const double step = status_.seconds_per_step;
   const bool is_idle = monotonic_seconds() - heard_at_ > kIdleAfterSteps * step + kIdleAfterSeconds;

@@ -42,6 +42,7 @@ class AttemptRun {
   void obey(const Duty& duty);
   // Does what the passing of time calls for. To be called a few times a second.
   void tend();
+  void tell_fetched();
   AttemptReport report() const;
   Foreground foreground() const;
 

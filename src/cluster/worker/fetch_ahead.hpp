@@ -1,5 +1,5 @@
-// A spare's copy of the shard of a member that has fallen quiet. If the spare is then given that
-// rank, it begins from its own disk.
+// A spare's copy of a shard, which it fetches while a member is quiet. If the spare is then given
+// that rank, it begins from its own disk.
 #pragma once
 
 #include <memory>
@@ -14,16 +14,17 @@ class FetchAhead {
 
   // Does nothing if it has just started that task.
   void start(const ProtectTask& task);
-  // Puts a fresh and complete copy in the place of an owner that the assignment has no address for.
-  // Should it be damaged, the solver reads the fragments, as it would have.
-  void offer_to(Assignment& assignment) const;
+  // Puts a fresh copy in the place of its shard's owner, and has the solver wait for one that is
+  // under way. Should it fail or be damaged, the solver reads the fragments.
+  void offer_to(SolverLaunch& launch) const;
+  bool is_under_way() const { return latest_ && !latest_->ended; }
 
  private:
   struct Fetch {
     ShardId shard;
     NodeName here;
-    double began = monotonic_seconds();
-    bool is_complete = false;
+    std::optional<double> ended;
+    bool has_failed = false;
   };
 
   bool is_fresh() const;

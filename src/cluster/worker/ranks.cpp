@@ -19,10 +19,10 @@ Rank rank_of_largest_block(const Layout& layout, const Grid& grid) {
 
 void Ranks::obey(const Orders& orders) {
   end_all_but(orders.duties);
+  if (orders.fetch_ahead) fetch_ahead_.start(*orders.fetch_ahead);
   start_missing(orders.duties);
   for (const Duty& duty : orders.duties)
     if (AttemptRun* const run = run_for(duty)) run->obey(duty);
-  if (orders.fetch_ahead && runs_.empty()) fetch_ahead_.start(*orders.fetch_ahead);
   if (orders.keeps_solver) return;
   const std::optional<Rehearsal>& wanted = orders.rehearsal;
   std::erase_if(ready_, [&](const auto& solver) {
@@ -32,12 +32,16 @@ void Ranks::obey(const Orders& orders) {
 }
 
 void Ranks::tend() {
-  for (AttemptRun& run : runs_) run.tend();
+  for (AttemptRun& run : runs_) {
+    run.tend();
+    if (!fetch_ahead_.is_under_way()) run.tell_fetched();
+  }
 }
 
 // One rank may be stepping while another starts, or waits to take over.
 Foreground Ranks::foreground() const {
   Foreground all;
+  if (fetch_ahead_.is_under_way()) return all;  // it makes way for nothing, as the job waits for it
   for (const AttemptRun& run : runs_) {
     const Foreground own = run.foreground();
     all = {std::max(all.step_seconds, own.step_seconds), all.is_moving_state || own.is_moving_state,
@@ -70,7 +74,7 @@ void Ranks::start_missing(const std::vector<Duty>& duties) {
     if (!duty.assignment || run_for(duty) != nullptr) continue;
     auto& [launch, solver] = starts.emplace_back(launch_, nullptr);
     launch.assignment = *duty.assignment;
-    fetch_ahead_.offer_to(launch.assignment);
+    fetch_ahead_.offer_to(launch);
     const auto found = std::ranges::find_if(
         ready_, [&](const auto& ready) { return ready->suits(*duty.assignment); });
     if (found == ready_.end() || duty.assignment->needs_new_solver) continue;

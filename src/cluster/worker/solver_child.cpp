@@ -42,6 +42,7 @@ void SolverChild::launch(const SolverLaunch& launch, OnUpdate on_update) {
   if (!launch.is_rehearsal) port_.direct(rank_.emplace(launch.assignment.rank), passage_);
   layout_ = launch.assignment.layout;
   has_answered_ = false;
+  awaits_fetch_ = launch.awaits_fetch;
   last_directive_.clear();
   key_ = launch.key;
   told_stage_ = key_.ring().stage;
@@ -51,6 +52,10 @@ void SolverChild::launch(const SolverLaunch& launch, OnUpdate on_update) {
 void SolverChild::pass_on_key() {
   if (const Index stage = key_.ring().stage; std::exchange(told_stage_, stage) != stage)
     link_->send(encode(Json{{"key", key_}}));
+}
+
+void SolverChild::tell_fetched() {
+  if (std::exchange(awaits_fetch_, false)) link_->send(encode(Json{{"fetched", true}}));
 }
 
 void SolverChild::park() {

@@ -28,6 +28,8 @@ class SolverChild {
   void direct(const Directive& directive);
   // Tells it if the key of its launch has advanced.
   void pass_on_key();
+  // Lets it read its save, if its launch had it wait.
+  void tell_fetched();
   // Ends the attempt, but keeps the process with its connections and tables.
   void park();
   // Whether a process that is parked, or has rehearsed, could take `next`, and gain by it.
@@ -51,6 +53,7 @@ class SolverChild {
   ClusterKey key_;
   Index told_stage_ = 0;  // of the key
   bool has_answered_ = false;
+  bool awaits_fetch_ = false;
   bool has_ended_ = false;
   Bytes last_directive_;
 };

@@ -130,7 +130,7 @@ void Machines::obey(Machine& machine, const Orders& orders) {
   machine.hurries = orders.hurries;
   machine.keeps_solver = orders.keeps_solver;
   machine.fetch_ahead = orders.fetch_ahead;
-  if (orders.fetch_ahead && machine.solvers.empty()) protect(machine, *orders.fetch_ahead);
+  if (orders.fetch_ahead) protect(machine, *orders.fetch_ahead);
   machine.rehearses = orders.rehearsal.has_value();
   for (const Duty& duty : orders.duties) {
     const auto serves = [&](const Solver& solver) { return solver.serves(duty); };

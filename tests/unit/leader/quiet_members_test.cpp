@@ -60,6 +60,7 @@ struct Saved {
   explicit Saved(Index spares) : world(4 + spares, 1) {
     Case settings = small_case(4, kEndless, 100);
     settings.grid = {6, 3, 128, 256, tanh_faces(64, 0)};
+    settings.resources.layout = {2, 2};
     world.machines.counts_bytes = true;
     world.machines.seconds_per_cell /= 128;
     job = world.submit(settings);
@@ -94,6 +95,44 @@ TEST(QuietMembers, TheSpareThatWillHaveTheRankFetchesItsShardMeanwhile) {
     EXPECT_FALSE(task.directory.contains(lost));
     EXPECT_EQ(run.status()["history"].back()["from_step"], task.dataset.step.value);
   }
+}
+
+TEST(QuietMembers, EveryShardOfAVanishedRackIsFetchedByTheSpareThatGetsIt) {
+  Saved run(8);
+  for (const Index rank : {0, 1, 2}) run.rank(rank).frozen_until = 1e9;
+  run.world.run_for(4.5);
+  std::map<Rank, NodeName> fetched;
+  for (const Machine* machine : run.fetchers())
+    fetched[machine->fetch_ahead->record.rank] = machine->info.name;
+  EXPECT_EQ(run.fetchers().size(), 3);
+  run.world.run_for(3.5);
+  for (const Index rank : {0, 1, 2}) EXPECT_EQ(fetched[Rank(rank)], run.rank(rank).info.name);
+}
+
+TEST(QuietMembers, SoIsTheShardOfASlowMemberThatTheNextAttemptLeaves) {
+  Saved run(0);
+  const NodeName slow = run.rank(0).info.name;
+  run.rank(0).speed = 0.25;
+  run.world.run_until([&] { return !run.status()["stragglers"].empty(); }, 120);
+  run.rank(2).frozen_until = 1e9;
+  for (Index spare = 0; spare < 2; ++spare) run.world.machines.add();
+  run.world.run_for(4.5);
+  std::map<Rank, NodeName> fetched;
+  for (const Machine* machine : run.fetchers())
+    fetched[machine->fetch_ahead->record.rank] = machine->info.name;
+  run.world.run_for(3.5);
+  EXPECT_NE(run.rank(0).info.name, slow);
+  for (const Index rank : {0, 2}) EXPECT_EQ(fetched[Rank(rank)], run.rank(rank).info.name);
+}
+
+TEST(QuietMembers, ASpareThatIsAboutToTakeOverStillCounts) {
+  Saved run(1);
+  const NodeName lost = run.rank(2).info.name;
+  run.rank(2).frozen_until = 1e9;
+  run.world.ask("drain", lost);
+  run.world.run_for(7);
+  EXPECT_EQ(run.status()["attempt"], 2);
+  EXPECT_EQ(run.status()["workers"], 4);
 }
 
 TEST(QuietMembers, AWorkerThatCouldNotHoldTheRankIsNoSpare) {

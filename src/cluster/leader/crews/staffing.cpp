@@ -39,6 +39,13 @@ void keep_one_arithmetic(const Cluster& cluster, const Job& job, std::vector<Wor
   std::erase_if(candidates, [&](const Worker* worker) { return !worker->has(chosen); });
 }
 
+// The rank of the job's latest save whose shard it has been told to fetch.
+std::optional<Rank> rank_fetched_by(const Worker& worker, const Job& job) {
+  const std::optional<ProtectTask>& task = worker.fetch_ahead;
+  return task && task->dataset == job.progress().save ? std::optional(task->record.rank)
+                                                      : std::nullopt;
+}
+
 // Survivors keep their ranks, and so find their shards on their own disks.
 std::vector<Worker*> assign_ranks(const Job& job, const std::vector<Worker*>& chosen) {
   std::unordered_multimap<std::string_view, std::size_t> former(chosen.size());
@@ -52,9 +59,11 @@ std::vector<Worker*> assign_ranks(const Job& job, const std::vector<Worker*>& ch
     else
       newcomers.push_back(worker);
   }
-  auto newcomer = newcomers.begin();
-  for (Worker*& worker : ranked)
-    if (worker == nullptr) worker = *newcomer++;
+  std::vector<Rank> vacant;
+  for (Rank rank; rank.value < std::ssize(ranked); ++rank)
+    if (ranked[rank.value] == nullptr) vacant.push_back(rank);
+  for (const auto& [rank, newcomer] : pair_with_newcomers(job, vacant, newcomers))
+    ranked[rank.value] = newcomer;
   move_suspect_pencils(job, ranked);
   return ranked;
 }
@@ -86,6 +95,21 @@ std::string who_is_missing(const Cluster& cluster,
 
 }  // namespace
 
+std::map<Rank, Worker*> pair_with_newcomers(const Job& job, std::span<const Rank> vacant,
+                                            std::span<Worker* const> newcomers) {
+  std::map<Rank, Worker*> pairs;
+  const std::set<Rank> open(vacant.begin(), vacant.end());
+  std::vector<Worker*> others;
+  for (Worker* const worker : newcomers) {
+    const std::optional<Rank> rank = rank_fetched_by(*worker, job);
+    if (!rank || !open.contains(*rank) || !pairs.emplace(*rank, worker).second)
+      others.push_back(worker);
+  }
+  for (auto other = others.begin(); const Rank rank : vacant)
+    if (other != others.end() && pairs.emplace(rank, *other).second) ++other;
+  return pairs;
+}
+
 void sort_best_first(const Cluster& cluster, const Job& job, std::vector<Worker*>& candidates) {
   std::unordered_set<std::string_view> former(candidates.size());
   if (job.next.attempt)
@@ -95,18 +119,18 @@ void sort_best_first(const Cluster& cluster, const Job& job, std::vector<Worker*
     return job.setbacks > 0 && worker.demerit_at == job.stopped_at;
   };
   using Key =
-      std::tuple<bool, bool, bool, bool, bool, bool, std::size_t, double, bool, bool, double>;
+      std::tuple<bool, bool, bool, bool, bool, bool, std::size_t, double, bool, bool, bool, double>;
   std::vector<std::pair<Key, Worker*>> keyed;
   keyed.reserve(candidates.size());
   for (Worker* const worker : candidates) {
     const bool is_former = former.contains(worker->name());
-    keyed.emplace_back(
-        Key(ended_last_attempt(*worker), is_repeat_offender(cluster, *worker),
-            is_suspect(job, worker->name(), is_former), is_doubted(cluster, *worker),
-            is_slow(cluster, *worker), !is_former, worker->record.strikes.size(),
-            std::round(demerits_of(cluster, *worker)), worker->unfit_until > cluster.now,
-            !stands_by(cluster, *worker, job), slowness_of(cluster, *worker)),
-        worker);
+    keyed.emplace_back(Key(ended_last_attempt(*worker), is_repeat_offender(cluster, *worker),
+                           is_suspect(job, worker->name(), is_former), is_doubted(cluster, *worker),
+                           is_slow(cluster, *worker), !is_former, worker->record.strikes.size(),
+                           std::round(demerits_of(cluster, *worker)),
+                           worker->unfit_until > cluster.now, !rank_fetched_by(*worker, job),
+                           !stands_by(cluster, *worker, job), slowness_of(cluster, *worker)),
+                       worker);
   }
   std::stable_sort(keyed.begin(), keyed.end(), [](auto& a, auto& b) { return a.first < b.first; });
   for (std::size_t i = 0; i < keyed.size(); ++i) candidates[i] = keyed[i].second;

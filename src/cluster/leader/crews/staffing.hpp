@@ -14,6 +14,9 @@ struct Crew {
 
 // For the job's next attempt: sound workers before others, and of those its former members first.
 void sort_best_first(const Cluster& cluster, const Job& job, std::vector<Worker*>& candidates);
+// A newcomer gets the rank whose shard it has fetched. The others get the first that are left.
+std::map<Rank, Worker*> pair_with_newcomers(const Job& job, std::span<const Rank> vacant,
+                                            std::span<Worker* const> newcomers);
 // The first `count` candidates that have room, or fewer.
 std::vector<Worker*> take_with_room(std::span<Worker* const> candidates, Index count,
                                     const Estimate& need, Room& room);
