@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "saving/placement.hpp"
+#include "saving/rebuilding.hpp"
 
 namespace millrace::inline worker {
 
@@ -18,6 +18,9 @@ void FetchAhead::start(const ProtectTask& task) {
   latest_ = std::make_shared<Fetch>(Fetch{shard, task.record.placement.owner});
   spdlog::info("fetching the shard of rank {} of {}, in case its worker is lost", shard.rank,
                shard.dataset.text());
+  paths_.clear();
+  for (const auto& [node, address] : task.directory)
+    if (!copy_on(*task.source, node)) paths_.emplace_back(parts_.network, address);
   parts_.keeper.protect(task, [&inbox = parts_.inbox, fetch = latest_](ProtectResult result) {
     const bool has_failed = !result.error.empty();
     if (has_failed) spdlog::warn("{}: {}", result.dataset.text(), result.error);

@@ -2,6 +2,7 @@
 // that rank, it begins from its own disk.
 #pragma once
 
+#include <list>
 #include <memory>
 
 #include "cluster/worker/attempt_run.hpp"
@@ -12,7 +13,8 @@ class FetchAhead {
  public:
   explicit FetchAhead(const WorkerParts& parts) : parts_(parts) {}
 
-  // Does nothing if it has just started that task.
+  // Does nothing if it has just started that task. The task's directory also has the rank's peers,
+  // to which it wakes the paths.
   void start(const ProtectTask& task);
   // Puts a fresh copy in the place of its shard's owner, and has the solver wait for one that is
   // under way. Should it fail or be damaged, the solver reads the fragments.
@@ -31,6 +33,7 @@ class FetchAhead {
 
   WorkerParts parts_;
   std::shared_ptr<Fetch> latest_;
+  std::list<OpenPath> paths_;
 };
 
 }  // namespace millrace::inline worker

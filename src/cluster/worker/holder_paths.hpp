@@ -5,27 +5,40 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "messages/link.hpp"
 #include "saving/dataset.hpp"
 
 namespace millrace::inline worker {
 
-// It holds an idle link to each holder, whose TCP keep-alive probes are all the traffic.
+// An idle link to the keeper at `address`, whose TCP keep-alive probes are all the traffic.
+class OpenPath {
+ public:
+  OpenPath(Network& network, const Address& address);
+  OpenPath(const OpenPath&) = delete;
+  OpenPath& operator=(const OpenPath&) = delete;
+  ~OpenPath() { link_->close(); }
+
+ private:
+  std::shared_ptr<Link> link_;
+};
+
 class HolderPaths {
  public:
   explicit HolderPaths(Network& network) : network_(network) {}
-  HolderPaths(const HolderPaths&) = delete;
-  HolderPaths& operator=(const HolderPaths&) = delete;
-  ~HolderPaths();
 
-  // Calls the next holder, if one's turn has come.
+  // Calls one holder that is new, or whose link is about to be closed.
   void tend(const Placement& placement, const Directory& directory, double now);
 
  private:
+  struct Held {
+    std::optional<OpenPath> path;
+    double due = 0;
+  };
+
   Network& network_;
-  std::map<std::size_t, std::shared_ptr<Link>> links_;  // by fragment
-  std::size_t turn_ = 0;
+  std::map<NodeName, Held> paths_;
   double due_ = 0;
 };
 

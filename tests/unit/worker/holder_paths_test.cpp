@@ -35,5 +35,17 @@ TEST(HolderPaths, KeepsOneLinkToEachHolderThatIsUpAndClosesThemAtTheEnd) {
   EXPECT_TRUE(await_links(2, 2));
 }
 
+TEST(HolderPaths, ANewHolderIsCalledAtOnce) {
+  std::array<StandInCoordinator, 2> holders;
+  const Directory directory{{"a", holders[0].address}, {"b", holders[1].address}};
+  Network network(kKey);
+  HolderPaths paths(network);
+  paths.tend({"own", 1, {"a"}}, directory, 0);
+  paths.tend({"own", 1, {"b", "a"}}, directory, 1);
+  EXPECT_TRUE(eventually([] { std::this_thread::sleep_for(Seconds(0.002)); },
+                         [&] { return holders[0].opened_links + holders[1].opened_links == 2; }));
+  EXPECT_EQ(holders[1].opened_links, 1);
+}
+
 }  // namespace
 }  // namespace millrace

@@ -49,8 +49,8 @@ std::vector<Worker*> spares_for(Cluster& cluster, const Job& job, Index count) {
 }
 
 // No manifest names that copy, so nothing counts on it. It goes with its save, or as a leftover.
-void order_fetch(Cluster& cluster, Dataset& save, const ShardRecord& shard, Worker& spare,
-                 const std::set<const Worker*>& absent) {
+void order_fetch(Cluster& cluster, const Job& job, Dataset& save, const ShardRecord& shard,
+                 Worker& spare, const std::set<const Worker*>& absent) {
   ProtectTask& task = spare.fetch_ahead.emplace(ProtectTask{save.id(), shard});
   task.record.placement = {.owner = spare.name(), .data_fragments = 1};
   task.source = only_where(shard.placement, [&](const NodeName& name) {
@@ -58,6 +58,9 @@ void order_fetch(Cluster& cluster, Dataset& save, const ShardRecord& shard, Work
     return holder != nullptr && is_responsive(cluster, *holder) && !absent.contains(holder);
   });
   add_addresses(cluster, *task.source, task.directory);
+  for (const Rank rank : job.next.attempt->layout.reachable(shard.rank))
+    if (const Worker* const peer = job.run->members[rank.value]; !absent.contains(peer))
+      task.directory[peer->name()] = peer->info().storage;
   spare.fetches_until = cluster.now + kFetchOrderSeconds;
   cluster.to_order.insert(spare.name());
   save.unknown_holders.insert(spare.name());
@@ -99,7 +102,7 @@ void fetch_ahead(Cluster& cluster, const Job& job, const Absences& absences) {
     return !unseated.contains(worker) || worker->fetches_until > cluster.now;
   });
   for (const auto& [rank, spare] : pair_with_newcomers(job, vacant, crew))
-    order_fetch(cluster, *save, *shard_to_fetch(rank), *spare, absent);
+    order_fetch(cluster, job, *save, *shard_to_fetch(rank), *spare, absent);
 }
 
 }  // namespace
