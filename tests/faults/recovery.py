@@ -14,6 +14,8 @@ from history import History, Job, within
 from record import Event, Fault
 
 RECOVERY_SECONDS = {"crash": 10.0, "solver": 10.0, "silence": 25.0, "pause": 25.0}
+# For one silent worker, while another of the job's misses its pulses.
+WATCHED_SECONDS = 12.0
 # A fault that ended this long before an attempt's last step may still be what ended the attempt.
 AFTERMATH_SECONDS = 10.0
 # One that ended this long before another began may still have delayed the recovery from that.
@@ -120,8 +122,10 @@ def clocks(history: History, job: Job, fault: Fault) -> Iterator[Recovery]:
         return restarted or status["state"] == "finished" or was_stopped_by_its_user(job, status)
 
     limit = RECOVERY_SECONDS[fault.kind] + history.slack
+    is_watched = len(fault.nodes) == 1 and len(set(machines)) > 1 and before["step"] > 0
+    first_limit = min(limit, WATCHED_SECONDS + history.slack) if is_watched else limit
 
-    def is_alone(outcome: Event, since: float) -> bool:
+    def is_alone(outcome: Event, since: float, limit: float) -> bool:
         span = (since - APART_SECONDS, min(outcome["end"], since + limit))
         others = [other for other in history.disturbances(*span, machines) if other is not fault]
         quorum = len(fault.nodes & history.coordinators) <= 1
@@ -131,10 +135,12 @@ def clocks(history: History, job: Job, fault: Fault) -> Iterator[Recovery]:
     due = [s for s in within(after, fault.start, over["end"]) if awaits(s, fault)]
     first = due[0] if due and exceeds_protection(history, fault) else over
     spares = fault.kind == "solver" or had_spares(history, job, fault, before)
-    yield Recovery(job, fault, False, before, first, limit, spares and is_alone(first, fault.start))
+    promised = spares and is_alone(first, fault.start, first_limit)
+    yield Recovery(job, fault, False, before, first, first_limit, promised)
     if fault.kind != "solver" and over["end"] > fault.end:
         room = spares or had_room(history, job, len(machines), min(over["end"], fault.end + limit))
-        yield Recovery(job, fault, True, before, over, limit, room and is_alone(over, fault.end))
+        promised = room and is_alone(over, fault.end, limit)
+        yield Recovery(job, fault, True, before, over, limit, promised)
 
 
 def recoveries(history: History) -> Iterator[Recovery]:

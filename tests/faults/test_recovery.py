@@ -33,12 +33,18 @@ def great_loss(paused=35, running=105, reason=FOR_THEM, waits=True, spares=4, ra
 
 
 @pytest.mark.parametrize(
-    "kind, limit", [("crash", 10), ("solver", 10), ("silence", 25), ("pause", 25)]
+    "kind, limit", [("crash", 10), ("solver", 10), ("silence", 12), ("pause", 12)]
 )
 @pytest.mark.parametrize("until", [21, 60, math.inf])
 def test_each_kind_has_its_limit(kind, limit, until):
     assert not is_late(loss(kind, until, running=20 + limit - 0.1))
     assert is_late(loss(kind, until, running=20 + limit + 0.1))
+
+
+def test_several_silent_workers_have_longer():
+    both = {"lost": ("w1", "w2"), "spares": 2}
+    assert not is_late(loss("silence", 60, running=44.9, **both))
+    assert is_late(loss("silence", 60, running=45.1, **both))
 
 
 def test_a_loss_beyond_the_protection_may_pause_the_job_in_time():
