@@ -67,8 +67,8 @@ void order_fetch(Cluster& cluster, const Job& job, Dataset& save, const ShardRec
   save.clearing.reset();
 }
 
-// The next attempt would also leave members that are slow, and part ranks that share a machine. So
-// this is for every rank that would get a newcomer, and for the absent first.
+// The next attempt would also leave members that are slow, and part ranks that share a machine.
+// Their shards may be many, so those wait until a member has given both signs.
 void fetch_ahead(Cluster& cluster, const Job& job, const Absences& absences) {
   const std::optional<DatasetId>& id = job.progress().save;
   Dataset* const save = id ? find_committed(cluster, *id) : nullptr;
@@ -81,7 +81,11 @@ void fetch_ahead(Cluster& cluster, const Job& job, const Absences& absences) {
     const ShardRecord* const shard = find_shard(save->durable->manifest, rank);
     return shard && shard->bytes > kLargestLightShard && !ordered.contains(rank) ? shard : nullptr;
   };
-  if (std::ranges::none_of(absences, shard_to_fetch, &Absences::value_type::first)) return;
+  const bool is_likely = std::ranges::any_of(absences, [](const auto& entry) {
+    return entry.second.is_overdue && entry.second.quiet > 0;
+  });
+  if (!is_likely && std::ranges::none_of(absences, shard_to_fetch, &Absences::value_type::first))
+    return;
 
   const std::vector<Worker*>& members = job.run->members;
   std::set<const Worker*> absent;
@@ -95,7 +99,9 @@ void fetch_ahead(Cluster& cluster, const Job& job, const Absences& absences) {
   std::vector<Rank> vacant;
   std::set<const Worker*> unseated(crew.begin(), crew.end());
   for (Rank rank; rank.value < std::ssize(members); ++rank)
-    if (unseated.erase(members[rank.value]) == 0 && shard_to_fetch(rank)) vacant.push_back(rank);
+    if (unseated.erase(members[rank.value]) == 0 && shard_to_fetch(rank) &&
+        (is_likely || absences.contains(rank)))
+      vacant.push_back(rank);
   std::stable_partition(vacant.begin(), vacant.end(),
                         [&](Rank rank) { return absences.contains(rank); });
   std::erase_if(crew, [&](const Worker* worker) {
