@@ -64,6 +64,24 @@ std::vector<Index> first(Index count) {
   return numbers;
 }
 
+TEST(Ephemeral, ANoticeBringsASaveOnlyIfTheLastCouldNotSpareThoseThatGo) {
+  for (const auto& [workers, going, saves] :
+       {std::tuple{32, 1, false}, {32, 5, true}, {12, 1, true}}) {
+    Fleet fleet(workers, 0, 6);
+    const Index saved = fleet.world.seen[fleet.running].saved_step;
+    const Json members = fleet.world.status(fleet.running)["nodes"];
+    for (Index rank = 0; rank < going; ++rank) {
+      Machine& member = fleet.world.machines.all.at(members[rank]);
+      member.leaving = member.has_news = true;
+    }
+    fleet.world.run_for(6);
+    EXPECT_EQ(fleet.world.status(fleet.running)["takeovers"].size(), 1) << workers;
+    EXPECT_EQ(fleet.world.seen[fleet.running].saved_step > saved, saves) << workers << ' ' << going;
+    fleet.await_exits(20);
+    fleet.require_all_whole();
+  }
+}
+
 TEST(Ephemeral, HoweverManyGoAllIsAsSafeAsThoseThatStayAllow) {
   for (const Index going : {1, 5, 12, 13, 14, 15})
     for (const Index stepping : {2, 16}) {

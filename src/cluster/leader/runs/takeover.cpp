@@ -10,6 +10,7 @@
 #include "cluster/leader/machines/speeds.hpp"
 #include "cluster/leader/runs/failures.hpp"
 #include "cluster/leader/state/events.hpp"
+#include "saving/rebuilding.hpp"
 
 namespace millrace::leader {
 namespace {
@@ -46,12 +47,14 @@ void complete(Cluster& cluster, Job& job, Step step) {
   const PlannedTakeover plan = *plan_in(job.next);
   PauseTimes longest;
   TakeoverSummary summary{job.progress().attempt, cluster.date, step, {}, {}, plan.cause};
+  bool had_notice = false;
   for (const auto& [rank, successor] : plan.successors) {
     Worker& worker = cluster.workers.at(successor.name);
     Worker& predecessor = *std::exchange(run.members[rank.value], &worker);
     claim(worker, predecessor.claim->id, rank);
     predecessor.claim->ranks.erase(rank);
     if (predecessor.claim->ranks.empty()) predecessor.claim.reset();
+    had_notice = had_notice || predecessor.leaving;
     if (plan.is_for_speed) remember_as_it_left(cluster, predecessor);
     run.statuses[rank.value] = run.successors.at(rank);
     run.jammed_since.erase(rank);
@@ -72,7 +75,7 @@ void complete(Cluster& cluster, Job& job, Step step) {
     past.push_back(summary);
   });
   if (plan.is_for_speed) charge_pause(cluster, job, summary.seconds);
-  if (plan.then_saves) count_loss(job, summary.seconds);
+  if (had_notice) count_loss(job, summary.seconds);
   run.takeovers_done = job.next.attempt->takeovers;
   run.saving_in_sight = 0;
   run.unwritable.reset();
@@ -86,6 +89,20 @@ void complete(Cluster& cluster, Job& job, Step step) {
            "s of that",
            list_of(summary.came), list_of(summary.went), step, summary.seconds, longest.settling,
            longest.copying, longest.peers, longest.shadowed, longest.slowed));
+}
+
+// Whether the job's last save would keep full protection if every worker that is ending went now.
+bool is_safe_without_leavers(const Cluster& cluster, const Job& job) {
+  const std::optional<DatasetId>& id = job.progress().save;
+  const Dataset* const save = id ? find(cluster.datasets, *id) : nullptr;
+  if (save == nullptr) return false;
+  std::vector<Placement> placements;
+  for (const ShardRecord& shard : save->next.manifest.shards)
+    placements.push_back(only_where(shard.placement, [&](const NodeName& node) {
+      return save->next.copies.counts(shard.rank, node);
+    }));
+  const auto stays = [](const Worker& worker) { return worker.up() && !worker.leaving; };
+  return protection_of(placements, nodes_where(cluster, stays)) >= kFullProtection;
 }
 
 bool must_save_now(const Cluster& cluster, const Job& job) {
@@ -132,15 +149,18 @@ bool plan_takeover(Cluster& cluster, Job& job, const Crew& crew, const std::stri
       }))
     return false;
   PlannedTakeover plan{.cause = cause, .is_for_speed = is_for_speed};
+  bool has_notice = false;
   for (Rank rank; rank.value < crew.layout.ranks(); ++rank) {
     const Worker* const worker = crew.workers[rank.value];
     const Worker* const predecessor = run.members[rank.value];
     if (worker == predecessor) continue;
     plan.successors[rank] = {worker->name(), worker->info().boot_id, worker->info().mesh,
                              present.takeovers + 1};
-    // A drained worker stays until its copies have been rebuilt, but this one will not.
-    plan.then_saves = plan.then_saves || predecessor->leaving;
+    // A drained worker stays until its copies have been rebuilt, and one with notice while it can.
+    plan.then_saves = plan.then_saves || (predecessor->leaving && !predecessor->is_doomed());
+    has_notice = has_notice || predecessor->leaving;
   }
+  if (has_notice && !is_safe_without_leavers(cluster, job)) plan.then_saves = true;
   if (plan.successors.empty()) return false;
 
   tell(cluster, job, "machine", cause);
