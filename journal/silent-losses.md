@@ -76,3 +76,5 @@ Two of the 17 took over 8 s, on a machine with three or four times as many busy 
 A loss before the first save took 10 to 13 s, since the start is computed again.
 On 192 separate machines, seven silent losses stopped a job for 7.4 to 9.7 s, and five of them for over 8 s.
 So the guarantee, which said 8 s for a while, stays at the 25 s to which the fault campaigns hold it.
+
+[cost-of-a-loss.md](cost-of-a-loss.md) has since changed what is fetched ahead, and when.
