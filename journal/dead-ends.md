@@ -72,3 +72,25 @@ A branch from a field of 0.5.0 closes the dead ends. Over bumps its first drag w
 | Closing every cell that has a roof | The Stokes sinusoid's equivalent wall moves from 2.49 to 2.66, where 2.334 is right |
 | No limit, once the dead ends are closed | Riblets once grew to 22% in a few points, for a time unit, and a lone wall lets 2% through |
 | Long stages over ground | Not tried. Their guess takes the pressure to travel, and the ground's stands still |
+
+## The walls' limit at a high Reynolds number
+
+From Re_tau 550 up, the limit on the walls' error set every step over waves, at a third to a half of what any other allowed. It measures against the largest shear of the planes' means.
+Ground spreads its shear over many planes, so that was under half of the stress over the viscosity, and the limit goes as its power of 1.5 or more. An open channel now takes the larger of the two.
+A lone hill adds little to the stress, so its flat wall keeps most of the limit. A closed channel's smooth wall shows its own shear, and is left as it was.
+
+That alone broke the bound, since the limit had also protected the core. Over bumps at Re_tau 670 the core then crossed 0.31 of a cell, and its rms dw/dx was -2.1% and still growing.
+So the crossing of 0.4 falls to 0.25 between Re_tau 280 and 500, much as [the energy's limit does](steps-in-wakes.md#a-grid-that-lags) over a flat wall. These twins had new seeds or new ground, in open channels of 0.3 to 0.6 million cells.
+Errors are in per cent, in the second quarter of each twin's life, which ends at an age of 80 to 160 viscous units. The mean u is set against its peak.
+
+| Ground | Re_tau | dt before | After | Drag | Mean or rms velocity | rms gradient | `plan`'s step over the run's |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Waves along x | 700 | 0.0018 | 0.0038 | 0.00 | -0.1 | -0.4 | 0.96 |
+| Bumps | 670 | 0.0022 | 0.0034 | -0.03 | -0.4 | -1.1 | 0.94 |
+| Waves | 1260 | 0.00084 | 0.0023 | 0.00 | -0.2 | -0.8 | 0.95 |
+| Bumps, with a crossing of 0.33 | 450 | | 0.0059 | -0.01 | -0.2 | -1.1 | 1.02 |
+| Gentle waves | 650 | | 0.0038 | 0.00 | -0.1 | -1.0 | 0.95 |
+| A lone cube | 800 | | 0.0021 | 0.01 | 0.0 | -0.2 | 1.75 |
+
+The steps before are of another seed, over about the same span. The core's error levels off at -1.2 or less. Later the twins part, with errors of either sign up to 9%. A fresh twin of the cube had -0.15 in that span.
+A flat channel takes about 0.021 at Re_tau 550, so these take about six times its steps. No smooth, lone hill was twinned, since `step_error` reads no maps.

@@ -46,8 +46,8 @@ TEST(Wakes, DoNotPassTheLimitOnTheEnergy) {
 
 TEST(Wakes, AndALaggingGridKeepThePlainLimitAtTheWalls) {
   const Peaks peaks{.turbulence = 1, .shear = 10, .wall_error = kErrorOfPlain};
-  expect_step("", peaks, 1.7);
-  expect_step(farm_of("0.01"), peaks, 1.7);
+  expect_step("", peaks, 2.8);
+  expect_step(farm_of("0.01"), peaks, 2.8);
   expect_step(farm_of("1.33"), peaks, 1);
   expect_step(kCanopy, peaks, 1);
   expect_step(kGridAtRest, peaks, 1);
