@@ -96,3 +96,16 @@ In wakes, dt times the whole friction velocity over dx was 0.10 to 0.12 for thre
 From a Re_tau of 550 to 1000 the whole friction comes back in, which rests on one run.
 
 Over ground, neither a fixed number of viscous units (0.16 to 0.41 in six runs) nor a fixed part of dx / u_tau (0.009 to 0.03) fits, but their geometric mean does. It gave small riblets a third of their step, so those go by their height.
+
+## A grid that lags
+
+`plan` gave a grid at rest three times its step, since it left out the limit on the energy. The stages' loss is about (dt U / dx)⁴ of the smallest eddies' energy in a step, and their dissipation goes as nu / dx².
+So the error over dt³ should go as U⁴ / (nu dx²), where U is the eddies' speed through the grid. Thirteen runs from a `synthetic` start agree. They had dx of 6 to 26 wall units, Re_tau of 180 to 1000, and frames of -0.3 to 1.2.
+
+| Re_tau | That over the error | U on a grid at rest | The core's crossing there, at dx of 11 | `plan`'s step over the run's |
+| --- | --- | --- | --- | --- |
+| 180 | 7,000 | 1.1 of the bulk velocity | 0.37 | 0.87 to 1.10 |
+| 550 and 1000 | 2,400 | The bulk velocity | 0.26 to 0.29 | 0.93 to 1.07 |
+
+Those runs are also the ones that it was fitted to. One speed for both rows missed a frame of 0.45 by 45%. At Re_tau 5200 the bulk velocity would have this limit bind in the default frame, where it allows 1.3 times the step.
+The small eddies lie nearer the wall there, so their speed is held to 22.5 friction velocities.

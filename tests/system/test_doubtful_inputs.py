@@ -202,7 +202,6 @@ def test_plan_foresees_the_step_over_a_hill_on_coarse_cells(tmp_path):
     assert read_summary(tmp_path / "flow")["steps"] < 2 * planned
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="plan does not estimate the errors")
 def test_plan_foresees_the_step_on_a_grid_at_rest(tmp_path):
     final_field(tmp_path / "flow", walls=OPEN["walls"], initial=SYNTHETIC,
                 flow={"re_bulk": 2800, "frame_velocity": 0.0},
