@@ -35,7 +35,7 @@ A stage by itself took as long from the second cache as from the first: 17 to 30
 | Tiles of a megabyte: small; large | 1.00; 0.99 | 0.99; 0.95 |
 | The same with planes of 192 x 96: plain; with a scalar | 0.96; 0.92 | 0.86; 0.85 |
 | The delivery stores a whole cache line of one array at a time | 0.98; its own time 0.80 | 1.00 |
-| The correction in 92 instructions, where it had 128, and a shorter loop for the guesses | 1.00 | 1.00 |
+| The correction in about 94 instructions, where it had 128, and a shorter loop for the guesses | 1.00 | 1.00 |
 | A rim is summed side by side; a scalar is fetched ahead of its shift | 0.1 ns each | The same |
 
 **Sheets a plane late.** The pool hands out the sheet that it got last, which was meant to be a warm one. But each level kept its last plane in case an implicit system should look down at it. So the sheet on top had
@@ -70,6 +70,9 @@ The shorter loop should gain where memory is quick, but was not timed by itself 
 | Sums with 64 bytes of lanes, which spares AVX-512 its halves | Measures, drift and delivery 1.00 |
 | `-fno-ipa-ra` for the stages, the copy, the delivery and the correction | Not one more `vzeroupper` in those files, and the same time |
 | The sheets on huge pages | They already are |
+
+**Folding the cell's own part of the pressure's curvature into the weight of p** spared two instructions, and passed every test. But that weight varies with height, so its rounding turned the pressure's mean into a gradient in y.
+`step_difference` showed it: after six steps in mixed precision, u at the wall was 2.6e-9 from double's, where it had been 1.0e-9. With differences again it is 0.95e-9, and `PressureGuess` has a test of it.
 
 Two trials gave wrong values on purpose, to bound a gain. Aligned loads would take 0.25 ns off the measures and the drift, and so would reading from the first cache. Neither was built.
 

@@ -13,18 +13,20 @@
 HWY_BEFORE_NAMESPACE();
 namespace millrace::inline kernels::HWY_NAMESPACE::flow {
 
-// The part of the curvature that comes from a cell's neighbours in x.
+// It is made of differences. Its weights vary with height, so their rounding would otherwise turn
+// the pressure's mean into a gradient in y, the same in every cell of a plane.
 template <class Real>
-class CurvatureAround {
+class Curvature {
  public:
-  HWY_INLINE explicit CurvatureAround(const CurvatureWeights& weights)
-      : behind_(all(weights.of_p - weights.of_change)),
-        ahead_(all(weights.of_p + weights.of_change)),
+  HWY_INLINE explicit Curvature(const CurvatureWeights& weights)
+      : behind_(all(weights.of_change - weights.of_p)),
+        ahead_(all(-weights.of_change - weights.of_p)),
         of_fall_(all(weights.of_change)) {}
 
-  // `fall` is p_before behind, less p_before ahead.
-  HWY_INLINE Vector<Real> operator()(const Real* p, Vector<Real> fall) const {
-    return multiply_add(of_fall_, fall, multiply_add(ahead_, load(p + 1), behind_ * load(p - 1)));
+  // `here` is what `p` points to, and `fall` is p_before behind, less p_before ahead.
+  HWY_INLINE Vector<Real> operator()(const Real* p, Vector<Real> here, Vector<Real> fall) const {
+    return multiply_add(of_fall_, fall,
+                        multiply_add(ahead_, here - load(p + 1), behind_ * (here - load(p - 1))));
   }
 
  private:
@@ -33,22 +35,20 @@ class CurvatureAround {
   Vector<Real> behind_, ahead_, of_fall_;
 };
 
-// A PressureGuess for every lane. The cell's own part of the curvature is in the weight of p.
+// A PressureGuess for every lane.
 template <class Real>
 class Guess {
  public:
-  HWY_INLINE Guess(const PressureGuess& guess, const CurvatureWeights& weights)
-      : newer_(all(guess.newer - 2 * guess.curved * weights.of_p)),
-        older_(all(guess.older)),
-        curved_(all(guess.curved)) {}
+  HWY_INLINE explicit Guess(const PressureGuess& guess)
+      : newer_(all(guess.newer)), older_(all(guess.older)), curved_(all(guess.curved)) {}
 
-  // Where the curvature has no weight.
+  // Without the curvature's part.
   HWY_INLINE Vector<Real> operator()(Vector<Real> p, Vector<Real> p_before) const {
     return multiply_add(older_, p_before, newer_ * p);
   }
   HWY_INLINE Vector<Real> operator()(Vector<Real> p, Vector<Real> p_before,
-                                     Vector<Real> around) const {
-    return multiply_add(curved_, around, (*this)(p, p_before));
+                                     Vector<Real> curvature) const {
+    return multiply_add(curved_, curvature, (*this)(p, p_before));
   }
 
  private:

@@ -28,7 +28,7 @@ struct CorrectionWeights {
 
   HWY_INLINE CorrectionWeights(const Correction<Real>& c, const PlaneCorrection& plane,
                                const Spacing& spacing)
-      : guess(c.guess, plane.curvature), curvature(plane.curvature) {
+      : guess(c.guess), curvature(plane.curvature) {
     const Spread<Real> all;
     const auto axis = [&](double gradient, double shift, double per_length) HWY_ATTR {
       const double calm = 2 * c.gusts.calm / (c.step * per_length);
@@ -52,7 +52,7 @@ struct CorrectionWeights {
   Vector<Real> of_v, of_w, of_shifts;  // in continuity
   Vector<Real> below, above, swept, constant;
   Guess<Real> guess;
-  CurvatureAround<Real> curvature;
+  Curvature<Real> curvature;
 };
 
 // Without kLong, it leaves out the terms that only a long step has.
@@ -123,7 +123,8 @@ HWY_FLATTEN CorrectionBits<Real> correct_lines(const Correction<Real>& correctio
       const Vector<Real> newer = take(p, of_p), older = take(p_before, of_p_before);
       Vector<Real> guess = w.guess(newer, older);
       if constexpr (kLong) {
-        guess = w.guess(newer, older, w.curvature(p + i, before_behind - load(p_before + i + 1)));
+        guess = w.guess(newer, older,
+                        w.curvature(p + i, newer, before_behind - load(p_before + i + 1)));
         before_behind = load(p_before + i + kLanes<Real> - 1);
       }
       // Past the line's end the old values stay, since the next line's ghosts may be there.

@@ -80,11 +80,10 @@ HWY_FLATTEN void guess_for_stages(const PressurePlanes<Real>& given, const Press
                                   Patch patch, Ledger<Real>& ledger) {
   const PressurePlanes<Real> pressures = given;  // a copy, which no store can change
   const Index ahead = rows_ahead<Real>(patch) * pressures.pitch;
-  const CurvatureAround<Real> curvature(weights);
+  const Curvature<Real> curvature_of(weights);
   // With one stage, the others are not used.
-  const std::array guesses{Guess<Real>(of_stages[0], {}),
-                           Guess<Real>(of_stages[kStages / 2], weights),
-                           Guess<Real>(of_stages[kStages - 1], weights)};
+  const std::array guesses{Guess<Real>(of_stages[0]), Guess<Real>(of_stages[kStages / 2]),
+                           Guess<Real>(of_stages[kStages - 1])};
   Writer<Real> writer(ledger);
   for (Index row = patch.rows.begin; row < patch.rows.end; ++row) {
     const Real* const newer = pressures.first[0] + row * pressures.pitch;
@@ -96,11 +95,12 @@ HWY_FLATTEN void guess_for_stages(const PressurePlanes<Real>& given, const Press
     fetch_row(older + ahead, patch);
     unrolled<Real>(patch.whole_row(), [&](Index i) MILLRACE_INLINED {
       const Vector<Real> p = held(load(newer + i)), p_before = held(load(older + i));
-      const Vector<Real> around = curvature(newer + i, load(older + i - 1) - load(older + i + 1));
+      const Vector<Real> curvature =
+          curvature_of(newer + i, p, load(older + i - 1) - load(older + i + 1));
       writer.put(guesses[0](p, p_before), to[0] + i);
 #pragma GCC unroll 2
       for (int stage = 1; stage < kStages; ++stage)
-        writer.put(guesses[stage](p, p_before, around), to[stage] + i);
+        writer.put(guesses[stage](p, p_before, curvature), to[stage] + i);
     });
   }
 }
