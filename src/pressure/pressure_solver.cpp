@@ -10,9 +10,9 @@ namespace millrace::inline pressure {
 template <class Real>
 std::unique_ptr<PressureSolver<Real>> make_pressure_solver(const Grid& grid,
                                                            std::span<const double> weight,
-                                                           Team& team) {
+                                                           Team& team, int spare_bits) {
   if (team.layout.pressure == PressureMethod::surface)
-    return make_surface_solver<Real>(grid, weight, team);
+    return make_surface_solver<Real>(grid, weight, team, spare_bits);
   if constexpr (std::is_same_v<Real, double>) {
     return make_transpose_solver(grid, weight, team);
   } else {

@@ -39,10 +39,11 @@ class PressureSolver {
 inline constexpr std::string_view kPressureSource = "the source of the pressure's equation";
 
 // The solver that team.layout names. `weight` has a positive value for each cell in y, and is
-// copied. Every rank calls it at the same point. In float, only the surface method exists.
+// copied. Every rank calls it at the same point. In float, only the surface method exists. Its
+// amplitudes travel with `spare_bits` fewer than surface/tolerance.hpp gives them.
 template <class Real>
 std::unique_ptr<PressureSolver<Real>> make_pressure_solver(const Grid& grid,
                                                            std::span<const double> weight,
-                                                           Team& team);
+                                                           Team& team, int spare_bits = 0);
 
 }  // namespace millrace::inline pressure

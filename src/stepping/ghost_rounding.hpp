@@ -14,9 +14,14 @@ struct GhostNeeds {
   bool faint_start = false;
 };
 
-// For each of these fields, which begin with the velocity.
+// For ghosts on this side of their block, in each of these fields: u, v, w, p and the scalars.
 template <class Real>
 std::vector<Rounding> ghost_roundings(const Case& settings, const Layout& layout,
-                                      std::span<const FieldKind> fields, GhostNeeds needs = {});
+                                      std::span<const FieldKind> fields, Side side,
+                                      GhostNeeds needs = {});
+
+// That the pressure's joins can do without, since the ghosts' rounding is then far larger.
+template <class Real>
+int spare_bits_of_joins(const Case& settings, const Layout& layout);
 
 }  // namespace millrace::inline stepping

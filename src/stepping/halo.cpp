@@ -49,7 +49,7 @@ Halo<Real>::Stream::Stream(const Halo& halo, Tag given_tag, Side towards, bool g
     : tag(given_tag),
       boxes(halo.boxes_towards(towards.x, towards.z, ghosts)),
       side(ghosts ? towards : Side{-towards.x, -towards.z}),
-      plan(boxes, side, halo.roundings_, kVectorValues<Real>),
+      plan(halo.plan_for(*this, {})),
       past(plan, GhostCoder<Real>::kCodesClosely ? halo.block_.box.y.end : 0),
       messages(halo.block_.team.threads.size()),
       settled(messages.size()) {
@@ -73,7 +73,6 @@ Halo<Real>::Halo(const Block& block, Index depth, const Case& settings, RestingS
       depth_(depth),
       kinds_(advanced_fields(settings)) {
   kinds_.insert(kinds_.begin() + kComponents, pressure_field(settings));
-  roundings_ = ghost_roundings<Real>(settings, block.team.layout, kinds_);
   Team& team = block.team;
   const int threads = team.threads.size();
   chunks_ = std::min<Index>(block.box.y.size(), 2 * threads);
@@ -101,10 +100,15 @@ Halo<Real>::Halo(const Block& block, Index depth, const Case& settings, RestingS
 
 template <class Real>
 void Halo<Real>::round_for(GhostNeeds needs) {
-  roundings_ = ghost_roundings<Real>(settings_, block_.team.layout, kinds_, needs);
   for (Neighbour& neighbour : neighbours_)
-    for (Stream* stream : {&neighbour.out, &neighbour.in})
-      stream->plan = GhostPlan(stream->boxes, stream->side, roundings_, kVectorValues<Real>);
+    for (Stream* stream : {&neighbour.out, &neighbour.in}) stream->plan = plan_for(*stream, needs);
+}
+
+template <class Real>
+GhostPlan Halo<Real>::plan_for(const Stream& stream, GhostNeeds needs) const {
+  return {stream.boxes, stream.side,
+          ghost_roundings<Real>(settings_, block_.team.layout, kinds_, stream.side, needs),
+          kVectorValues<Real>};
 }
 
 template <class Real>

@@ -116,6 +116,7 @@ class Halo {
     return depth_ + (kinds_[field].face == axis ? 1 : 0);
   }
   Boxes boxes_towards(Index x, Index z, bool ghosts) const;
+  GhostPlan plan_for(const Stream& stream, GhostNeeds needs) const;
   void begin_messages(Range y, int thread);
   void add_rows(const HaloFields<Real>& fields, Index j, Range rows, int thread);
   void send_messages(Index chunk, int thread);
@@ -138,7 +139,6 @@ class Halo {
   Index strips_;           // of rows, in a plane
   Index planes_together_;  // that `send` takes a strip through before it begins the next
   std::vector<FieldKind> kinds_;
-  std::vector<Rounding> roundings_;
   std::deque<Neighbour> neighbours_;
   std::vector<Expected> expected_;
   std::vector<Arrival> arrivals_;

@@ -124,7 +124,7 @@ class PlaneCoder {
       scale = 0;
     }
     return static_cast<Exponent>(
-        std::max(scale - coder.plan.roundings[field].bits, Limits::min_exponent));
+        std::max(scale - coder.plan.roundings[field].bits[0], Limits::min_exponent));
   }
 
   // A code may have been damaged, so this reads nothing past its end.

@@ -6,12 +6,7 @@
 namespace millrace::inline kernels {
 namespace {
 
-// The bits that each layer does without. A layer reaches the block through one more stage than the
-// last, so with these all matter about alike. The mean flow seldom crosses a cut across z.
-constexpr std::array kDroppedAcrossX{0, 2, 5, 8};
-constexpr std::array kDroppedAcrossZ{0, 3, 7, 9};
-
-constexpr Index kMostInPatch = kDroppedAcrossX.size() * kDroppedAcrossZ.size();
+constexpr Index kMostInPatch = kMostLayers * kMostLayers;
 
 // For a line with no layer nearer the cut, with one, and with two.
 constexpr std::array<std::array<double, 2>, 3> kNearerWeights{{{0, 0}, {0.96, 0}, {1.8, -0.82}}};
@@ -40,11 +35,11 @@ class FacePlanner {
     const Box closed{v.y, {v.z.begin, boxes_[kW].z.end - 1}, {v.x.begin, boxes_[kU].x.end - 1}};
     GhostLine last_cells = across_x() ? GhostLine{kV, {closed.z.end, v.z.end}, closed.x}
                                       : GhostLine{kV, closed.z, {closed.x.end, v.x.end}};
-    last_cells.predictor = predictor_for(plan_.roundings[kU].bits, 0);
+    last_cells.predictor = predictor_for(plan_.roundings[kV].bits[0], 0);
     add(last_cells);
 
     std::vector<GhostLine> closed_lines;
-    for (Index layer = 0; layer < std::ssize(kDroppedAcrossX); ++layer) {
+    for (Index layer = 0; layer < kMostLayers; ++layer) {
       for (int field = 0; field < std::ssize(boxes_); ++field) {
         if (layer >= (across_x() ? boxes_[field].x : boxes_[field].z).size()) continue;
         GhostLine line = line_of(field, layer);
@@ -65,14 +60,13 @@ class FacePlanner {
   void add(const GhostLine& line) { add_line(plan_, lines_, line, vector_values_); }
 
   GhostLine line_of(int field, Index layer) const {
-    const int dropped = std::max(
-        (across_x() ? kDroppedAcrossX : kDroppedAcrossZ)[layer] - plan_.roundings[field].kept, 0);
+    const auto& bits = plan_.roundings[field].bits;
     GhostLine line{field,
                    boxes_[field].z,
                    boxes_[field].x,
                    0,
-                   std::ldexp(1.0, dropped),
-                   predictor_for(plan_.roundings[kU].bits - dropped, kFirstForRow)};
+                   std::ldexp(1.0, bits[0] - bits[layer]),
+                   predictor_for(bits[layer], kFirstForRow)};
     Range& across = across_x() ? line.x : line.z;
     const Index at = side_.x + side_.z > 0 ? across.begin + layer : across.end - 1 - layer;
     across = {at, at + 1};
@@ -139,9 +133,10 @@ GhostPlan::GhostPlan(std::span<const Box> boxes, Side side, std::span<const Roun
   }
   std::vector<GhostLine> patches;
   for (int field = 0; field < std::ssize(boxes); ++field)
-    add_line(*this, patches,
-             {field, boxes[field].z, boxes[field].x, 0, 1, predictor_for(roundings[kU].bits, 0)},
-             vector_values);
+    add_line(
+        *this, patches,
+        {field, boxes[field].z, boxes[field].x, 0, 1, predictor_for(roundings[field].bits[0], 0)},
+        vector_values);
   lines = std::move(patches);
 }
 

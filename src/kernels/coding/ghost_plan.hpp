@@ -16,12 +16,13 @@ struct Side {
   Index z = 0;
 };
 
-// Beside the cut, a field's quantum is 2^-bits of its scale: the power of two that bounds both its
-// values in one plane of a message and its usual size.
+inline constexpr Index kMostLayers = 4;
+
+// Of one field in a message. A layer's quantum is 2^-bits of the field's scale: the power of two
+// that bounds both its values in one plane of the message and its usual size.
 struct Rounding {
-  int bits = 0;
+  std::array<int, kMostLayers> bits{};  // from the cut outwards. A corner has only the first
   double usual_size = 0;
-  int kept = 0;  // of the bits that layers further from the cut would do without
 };
 
 // A plane's *shape* is the count of these that dy / dx exceeds in it. Values are smoothest in y
@@ -37,17 +38,18 @@ struct Differences {
   std::array<int, kShapes> along{};
   int least_bits = 0;  // of a layer that they suit
 };
-// The first two are for a patch, whose cells are not in a row. Float takes lower orders than its
+// The first three are for a patch, whose cells are not in a row. Float takes lower orders than its
 // bits alone would suit, since ghost_recall.hpp removes much of the signal but none of the noise.
 inline constexpr std::array kDifferences{
     Differences{7, {0.85, 0.8, 0.75, 0.7, 0.65, 0.6}, {}, 23},
-    Differences{5, {0.9, 0.8, 0.7, 0.65, 0.6, 0.55}, {}, 0},
+    Differences{5, {0.9, 0.8, 0.7, 0.65, 0.6, 0.55}, {}, 18},
+    Differences{4, {0.9, 0.85, 0.75, 0.65, 0.6, 0.55}, {}, 0},
     Differences{7, {0.85, 0.8, 0.7, 0.6, 0.55, 0.5}, {0, 1, 1, 2, 2, 3}, 23},
     Differences{5, {0.9, 0.8, 0.7, 0.6, 0.55, 0.5}, {0, 1, 1, 1, 1, 2}, 18},
-    Differences{3, {0.95, 0.9, 0.8, 0.7, 0.65, 0.6}, {0, 1, 1, 1, 1, 1}, 16},
-    Differences{2, {0.95, 0.9, 0.85, 0.75, 0.7, 0.65}, {0, 0, 0, 1, 1, 1}, 14},
+    Differences{3, {0.95, 0.9, 0.8, 0.7, 0.65, 0.6}, {0, 1, 1, 1, 1, 1}, 15},
+    Differences{2, {0.95, 0.9, 0.85, 0.75, 0.7, 0.65}, {0, 0, 0, 1, 1, 1}, 13},
     Differences{2, {0.9, 0.85, 0.8, 0.7, 0.7, 0.65}, {}, 0}};
-inline constexpr int kFirstForRow = 2;
+inline constexpr int kFirstForRow = 3;
 inline constexpr int kHighestOrder = std::ranges::max(kDifferences, {}, &Differences::in_y).in_y;
 // In place of an index into those, for a line of v that follows from the plane below.
 inline constexpr int kByContinuity = kDifferences.size();
@@ -75,8 +77,6 @@ struct GhostLine {
 // The layers of one field on a face across x, which are moved together since they share their cache
 // lines. Rows that a layer's line lacks are in a patch, and are moved again with that.
 struct GhostSlab {
-  static constexpr Index kMostLayers = 4;
-
   int field = 0;
   Range z, x;
   std::array<Index, kMostLayers> places{};  // by x
@@ -89,7 +89,7 @@ struct GhostPlan {
             Index vector_values);
 
   Table<Rounding> roundings;
-  Table<GhostLine> lines;  // by predictor, as the coder needs, and then by layer
+  Table<GhostLine> lines;  // by layer, and last those that continuity predicts
   Table<GhostSlab> slabs;
   Index places = 0;
   Index cells = 0;

@@ -3,6 +3,7 @@
 // a drawing.
 #include "pressure/surface/surface_solver.hpp"
 
+#include <cmath>
 #include <optional>
 
 #include "base/dispatch.hpp"
@@ -17,7 +18,7 @@ namespace {
 template <class Real>
 class SurfaceSolver final : public PressureSolver<Real> {
  public:
-  SurfaceSolver(const Grid& grid, std::span<const double> weight, Team& team)
+  SurfaceSolver(const Grid& grid, std::span<const double> weight, Team& team, int spare_bits)
       : profile_(team.profile),
         ny_(grid.ny()),
         y_(grid, weight),
@@ -32,15 +33,15 @@ class SurfaceSolver final : public PressureSolver<Real> {
     if (!x_.has_faces() && !z_.has_faces()) return;
     modes_ = WallNormalModes<Real>::shared(y_.whole());
     const std::span<const double> eigenvalues = modes_->eigenvalues();
+    Tolerance tolerance = kTolerance<Real>;
+    tolerance.step = std::ldexp(tolerance.step, spare_bits);
     if (x_.has_faces() && z_.has_faces())
-      corner_terms_ = CornerTerms(eigenvalues, x_, z_, kTolerance<Real>.quadrature_bits);
+      corner_terms_ = CornerTerms(eigenvalues, x_, z_, tolerance.quadrature_bits);
     corners_.resize(corner_terms_.size());
     if (x_.has_faces())
-      x_join_.emplace(team, RingJoin::Along::x, x_, z_, eigenvalues, corner_terms_,
-                      kTolerance<Real>);
+      x_join_.emplace(team, RingJoin::Along::x, x_, z_, eigenvalues, corner_terms_, tolerance);
     if (z_.has_faces())
-      z_join_.emplace(team, RingJoin::Along::z, z_, x_, eigenvalues, corner_terms_,
-                      kTolerance<Real>);
+      z_join_.emplace(team, RingJoin::Along::z, z_, x_, eigenvalues, corner_terms_, tolerance);
   }
 
   BasicView<Real> field() override { return block_.field(); }
@@ -136,8 +137,8 @@ class SurfaceSolver final : public PressureSolver<Real> {
 template <class Real>
 std::unique_ptr<PressureSolver<Real>> make_surface_solver(const Grid& grid,
                                                           std::span<const double> weight,
-                                                          Team& team) {
-  return std::make_unique<SurfaceSolver<Real>>(grid, weight, team);
+                                                          Team& team, int spare_bits) {
+  return std::make_unique<SurfaceSolver<Real>>(grid, weight, team, spare_bits);
 }
 MILLRACE_IN_BOTH_PRECISIONS(make_surface_solver);
 

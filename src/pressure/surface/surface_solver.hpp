@@ -8,6 +8,6 @@ namespace millrace::inline pressure {
 template <class Real>
 std::unique_ptr<PressureSolver<Real>> make_surface_solver(const Grid& grid,
                                                           std::span<const double> weight,
-                                                          Team& team);
+                                                          Team& team, int spare_bits);
 
 }  // namespace millrace::inline pressure

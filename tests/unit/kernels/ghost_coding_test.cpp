@@ -39,6 +39,11 @@ struct Ghosts {
   }
   BasicView<Real> view(int n) { return BasicView<Real>::packed(values[n].data(), boxes[n]); }
 
+  Rounding rounding() const {
+    if (side.x == 0) return {{bits, bits - 3, bits - 7, bits - 9}};
+    return {{bits, bits - 2, bits - 5, bits - 8}};
+  }
+
   Side side;
   int bits = GhostCoder<Real>::kMostBits;
   std::array<Box, 4> boxes;
@@ -50,7 +55,7 @@ struct Ghosts {
 template <class Real>
 struct Link {
   explicit Link(const Ghosts<Real>& like)
-      : plan(like.boxes, like.side, std::vector(4, Rounding{like.bits}), kVectorValues<Real>),
+      : plan(like.boxes, like.side, std::vector(4, like.rounding()), kVectorValues<Real>),
         of_sender(plan, like.boxes[0].y.end),
         of_receiver(plan, like.boxes[0].y.end) {}
 
