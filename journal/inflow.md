@@ -135,8 +135,9 @@ That profile crosses 1.25 cells of a lagging grid in a step, and half that gradi
 ## Left out, and open
 
 - `rk3` is refused. So are averages along a fringe, and a changing drive with `"mean"`.
-- A laminar flow with heated walls and a scalar that enters cold took 359 steps, where a periodic one took 62. Probably `settling_rate` takes the diffusion of a
-  plane's mean for its change, though the fringe balances it. A turbulent one took 197 against 192.
+- A laminar flow with heated walls and a scalar that enters cold took 359 steps, where a periodic one took 62. A turbulent one took 197 against 192.
+  `settling_rate` was blamed, wrongly: in a like case it allowed 0.051, and the step was 0.0109, or just the sixteenth of the periodic one at which `rate_for_errors` is capped.
+  The velocity was steady, so the scalar's error sets it. That, unlike the velocity's, still counts the fringe's cells, where the blend empties the wall's cell in every step. No cure was tried.
 - The two flows send their own messages. Sharing them would save latency on a large cluster, where none of this has been timed.
 - The fringe's work is not measured, so the box's own energy residual cannot be told from it.
 - `plan` judges the grid by the inflow's friction, though a forest in the box may need finer cells.

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "case/conversion.hpp"
 #include "case/terms/traits.hpp"
+#include "case/walls/wall_facts.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -44,11 +45,13 @@ Stencils wall_normal_stencils(const Grid& from, const Case& settings, Variable v
   const Grid& to = settings.grid;
   if (from.y_faces == to.y_faces) return identity(to.ny());
   const bool on_faces = variable == Variable::v;
-  const bool still = !is_scalar(variable) && !has_moving_walls(settings);
+  const bool still =
+      !is_scalar(variable) && !has_moving_walls(settings) && has_plain_walls(settings);
   const double top = from.y_faces.back();
   const bool open = top < 1;
-  const Range nodes{still && !on_faces ? -1 : 0,
-                    from.ny() + (on_faces || (still && !open) ? 1 : 0)};
+  const Range nodes{
+      still && !on_faces ? -1 : 0,
+      from.ny() + ((on_faces ? !blows(settings, kUpperWall) : still && !open) ? 1 : 0)};
   const Index count = std::min(Cubic::kNodes, nodes.size());
   const auto place = [&](Index node) {
     if (on_faces || node == from.ny()) return from.y_faces[node];

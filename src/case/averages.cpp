@@ -1,6 +1,7 @@
 #include "case/averages.hpp"
 
 #include "case/key_rows.hpp"
+#include "case/walls/wall_facts.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -21,13 +22,13 @@ void read_cycle(const Section& section, const Case& c, AverageSettings& average)
   }
   if (average.phases < kFewestPhases)
     phases->reject(fmt::format("must be at least {} to follow a period", kFewestPhases));
-  const auto& wave = c.walls.oscillation;
+  const auto wave = sine_on_walls(c);
   const auto& pulsation = drives_of(c).pulsation;
   if (period)
     average.period = period->number(kPositive);
   else if (wave && pulsation && wave->period != pulsation->period)
     phases->reject("could be those of walls.oscillation or of flow.pulsation; give one's period");
-  else if (wave)
+  else if (wave && wave->period < kLargestNumber)
     average.period = wave->period;
   else if (pulsation)
     average.period = pulsation->period;
@@ -76,7 +77,7 @@ Key averages_key() {
 }
 
 double first_phase_of(const AverageSettings& average, const Case& settings) {
-  const auto& wave = settings.walls.oscillation;
+  const auto wave = sine_on_walls(settings);
   if (wave && wave->period == average.period) return oscillation_phase(settings);
   const auto& pulsation = drives_of(settings).pulsation;
   return pulsation && pulsation->period == average.period ? pulsation_phase(settings) : 0;

@@ -14,6 +14,7 @@
 #include "case/reached_flow.hpp"
 #include "case/scales.hpp"
 #include "case/timetables.hpp"
+#include "case/walls/wall_facts.hpp"
 #include "grid/resampling.hpp"
 #include "grid/start_grid.hpp"
 
@@ -269,7 +270,8 @@ bool inherits_pulsation(const Case& parent, const Case& child) {
 }
 
 bool inherits_oscillation(const Case& parent, const Case& child) {
-  return parent.walls.oscillation && child.walls.oscillation &&
+  return sine_on_walls(parent) && sine_on_walls(child) &&
+         parent.walls.oscillation.has_value() == child.walls.oscillation.has_value() &&
          !origins_of(child).given.oscillation;
 }
 
@@ -293,15 +295,17 @@ double next_pulsation_phase(const Case& parent, double time, const Case& child,
 // That at which the child's walls move as the converted field has them, if their waves are as long.
 double next_oscillation_phase(const Case& parent, double time, double begin, const Case& child,
                               const Conversion& conversion) {
-  const Oscillation &before = parent.walls.oscillation.value(),
-                    &after = child.walls.oscillation.value();
+  const Oscillation before = sine_on_walls(parent).value(), after = sine_on_walls(child).value();
   double phase =
       phase_after(time, before.period) + oscillation_phase(parent) - before.wavenumber * begin;
   if (conversion.factor * before.wavenumber * after.wavenumber < 0)
     phase = std::numbers::pi - phase;
-  // Only a layer that is uniform belongs to the mean profile, which may be mirrored.
+  // Only a layer that is uniform belongs to the mean profile, which may be mirrored. v keeps its
+  // sign.
   const double factor =
-      conversion.factor + (before.wavenumber == 0 ? conversion.mean_matrix[1][1] : 0);
+      !child.walls.oscillation
+          ? 1
+          : conversion.factor + (before.wavenumber == 0 ? conversion.mean_matrix[1][1] : 0);
   return reduced(phase + after.wavenumber * conversion.inherited.first_x,
                  factor * before.amplitude * after.amplitude < 0);
 }
@@ -444,7 +448,7 @@ std::optional<std::string> stored_name_of(const ScalarSettings& scalar, const Ca
 }
 
 bool has_wall_wave(const Case& settings) {
-  const auto& wave = settings.walls.oscillation;
+  const auto wave = sine_on_walls(settings);
   return wave && wave->wavenumber != 0 && wave->amplitude != 0;
 }
 

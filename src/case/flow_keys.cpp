@@ -11,7 +11,7 @@
 #include "case/terms/forces.hpp"
 #include "case/terms/rotation.hpp"
 #include "case/terms/surface.hpp"
-#include "case/walls/wall_wave.hpp"
+#include "case/walls/conditions.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -141,6 +141,8 @@ void require_viscosity_where_walls_act(const Section& section, const Case& c) {
         ->reject(fmt::format("is 0, so {} would have no effect; change one of them", keys));
   };
   if (has_moving_walls(c)) refuse("walls.bottom_velocity, top_velocity or oscillation");
+  if (!has_plain_walls(c))
+    section.find("viscosity")->reject("is 0, but slip and blowing need walls that hold the fluid");
   for (const ScalarSettings& scalar : c.scalars)
     if (scalar.values[0] || scalar.values[1] || scalar.fluxes != decltype(scalar.fluxes){})
       refuse(
@@ -204,7 +206,7 @@ double thickness(const Entry& entry, const Case& c) {
 }
 
 void fit_flow_to_box(const Section& grid, Case& c) {
-  WallWave::fit_to_box(grid, c);
+  fit_walls_to_box(grid, c);
   for (const ScalarSettings& scalar : c.scalars)
     if (scalar.initial && scalar.initial->points().back()[0] > c.grid.y_faces.back())
       grid.find("size")->reject(fmt::format(

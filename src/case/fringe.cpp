@@ -7,6 +7,7 @@
 #include "case/scales.hpp"
 #include "case/terms/forces.hpp"
 #include "case/terms/turbines.hpp"
+#include "case/walls/wall_facts.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -128,7 +129,7 @@ void complete_profile(const Entry& table, Case& c) {
         "\"turbulent\"");
   profile = profile.value_or(c.initial.kind);
   const Case ambient = ambient_of(c);
-  if (Drives::acts(ambient) || ambient.walls.oscillation ||
+  if (Drives::acts(ambient) || sine_on_walls(ambient) ||
       std::ranges::any_of(ambient.scalars, &ScalarSettings::has_unsteady_walls))
     table.reject(
         "has kind = \"mean\", whose profile cannot follow a drive or a wall that changes in time; "

@@ -14,6 +14,7 @@
 #include "case/terms/traits.hpp"
 #include "case/terms/turbines.hpp"
 #include "case/timetables.hpp"
+#include "case/walls/wall_facts.hpp"
 
 namespace millrace::inline cases {
 namespace {
@@ -99,6 +100,15 @@ double friction_over_ground(const Case& settings, double bulk) {
   for (int n = 0; is_linear && n < kIterations; ++n)
     friction = std::sqrt(friction * after(friction));
   return after(friction);
+}
+
+// The walls' slip takes a part of the bulk velocity, and the rest makes the friction.
+double friction_past_walls(const Case& settings, double bulk) {
+  if (slip_under(settings, 1) == 0 || bulk == 0) return friction_over_ground(settings, bulk);
+  return friction_over_ground(settings, root_between(0, bulk, [&](double rest) {
+                                const double friction = friction_over_ground(settings, rest);
+                                return rest + slip_under(settings, friction * friction) - bulk;
+                              }));
 }
 
 // The bulk velocity along a push, past the walls. Rotation about y turns the flow across it.
@@ -195,7 +205,7 @@ double rotation_rate(const Case& settings) {
 }
 
 double wave_frequency_in_frame(const Case& settings) {
-  const auto& wave = settings.walls.oscillation;
+  const auto wave = sine_on_walls(settings);
   return wave
              ? 2 * std::numbers::pi / wave->period - wave->wavenumber * settings.flow.frame_velocity
              : 0;
@@ -248,7 +258,8 @@ InPlane mean_push(const Case& settings) {
 double speed_under_stress(const Case& settings, double stress) {
   const double friction = std::sqrt(stress * fluid_share(settings));
   const double speed = bulk_velocity_for(friction, settings.flow.viscosity);
-  return speed * share_over_ground(settings, speed, friction, friction);
+  return speed * share_over_ground(settings, speed, friction, friction) +
+         slip_under(settings, stress);
 }
 
 double stress_under_push(const Case& settings, double push) {
@@ -339,7 +350,7 @@ double usual_speed(const Case& settings) {
                    drives_of(settings).greatest_speed,
                    std::abs(settings.flow.expected_bulk_velocity), norm(walls.bottom_velocity),
                    norm(walls.top_velocity),
-                   std::abs(walls.oscillation.value_or(Oscillation{}).amplitude)});
+                   std::abs(sine_on_walls(settings).value_or(Oscillation{}).amplitude)});
 }
 
 void expect_velocities(Case& settings) {
@@ -359,7 +370,7 @@ void expect_velocities(Case& settings) {
         flow.bulk_velocity ? *flow.bulk_velocity : (*flow.geostrophic_wind)[0];
     const InPlane through = through_flow(settings);
     const double speed = through[1] == 0 ? std::abs(through[0]) : norm(through);
-    friction = friction_over_ground(settings, speed);
+    friction = friction_past_walls(settings, speed);
     // A laminar Ekman layer's.
     friction = std::max(friction, std::sqrt(speed * std::sqrt(nu * coriolis)));
   } else {
@@ -376,7 +387,7 @@ void expect_velocities(Case& settings) {
 
 double automatic_frame(const Case& settings) {
   if (relief_of(settings).mean_slope != 0) return 0;
-  const double walls = mean_wall_velocity(settings)[0];
+  const double walls = mean_wall_velocity(settings)[0] + expected_slip(settings);
   const double bulk = settings.flow.expected_bulk_velocity - walls;
   const double fastest = kFastestFrameInWallUnits * settings.flow.expected_friction_velocity;
   const bool outruns = settings.flow.viscosity > 0 && kFrameShareOfBulk * std::abs(bulk) > fastest;

@@ -10,6 +10,7 @@
 #include "case/drives.hpp"
 #include "case/scales.hpp"
 #include "case/unused_start.hpp"
+#include "case/walls/wall_facts.hpp"
 #include "grid/resampling.hpp"
 #include "grid/start_grid.hpp"
 
@@ -75,7 +76,8 @@ void tell_of_phases(const Phases& inherited, const Case& child, Sentences& chang
       changes.push_back(fmt::format("{} goes on from the field's phase, {:.4g}", drive, *phase));
   };
   tell("The pulsation", &Phases::pulsation);
-  tell("The walls' oscillation", &Phases::oscillation);
+  tell(blows(child, kLowerWall) ? "The walls' transpiration" : "The walls' oscillation",
+       &Phases::oscillation);
 }
 
 void tell_of_grid(const Grid& from, const Grid& to, Sentences& changes) {

@@ -6,6 +6,7 @@
 
 #include "case/drives.hpp"
 #include "case/phases.hpp"
+#include "case/walls/wall_facts.hpp"
 
 namespace millrace::inline files {
 
@@ -26,10 +27,10 @@ inline constexpr std::array<TimedDrive, 2> kTimedDrives{
         if (!drives_of(c).pulsation) return std::nullopt;
         return Timing{drives_of(c).pulsation->period, pulsation_phase(c), first_x_at(c, 0)};
       }},
-     {"oscillation-timing", "oscillation_phase", "walls.oscillation", &Phases::oscillation,
-      [](const Case& c) -> std::optional<Timing> {
-        if (!c.walls.oscillation) return std::nullopt;
-        return Timing{c.walls.oscillation->period, oscillation_phase(c), first_x_at(c, 0)};
+     {"oscillation-timing", "oscillation_phase", "walls.oscillation or transpiration",
+      &Phases::oscillation, [](const Case& c) -> std::optional<Timing> {
+        if (!sine_on_walls(c)) return std::nullopt;
+        return Timing{sine_on_walls(c)->period, oscillation_phase(c), first_x_at(c, 0)};
       }}}};
 
 }  // namespace millrace::inline files

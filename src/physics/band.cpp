@@ -34,10 +34,9 @@ Links links_in_y(const Grid& grid, int component, Index j) {
 Band::Band(const Case& settings, double longest_step, std::optional<Index> scalar)
     : grid_(settings.grid),
       viscosity_(scalar ? settings.scalars[*scalar].diffusivity(settings.flow)
-                        : settings.flow.viscosity) {
-  mirrors_ = tabulate(2, [&, walls = walls_of(settings)](Index side) {
-    return (scalar ? walls[side].scalars[*scalar] : walls[side].ghosts[kU]).mirror;
-  });
+                        : settings.flow.viscosity),
+      walls_(tabulate(2, [walls = walls_of(settings)](Index side) { return walls[side]; })),
+      field_(scalar ? kComponents + *scalar : kU) {
   const Index ny = grid_.ny();
   joins_ = tabulate(ny + 1, [&](Index j) -> std::uint8_t {
     const double length =
@@ -45,13 +44,15 @@ Band::Band(const Case& settings, double longest_step, std::optional<Index> scala
     return 4 * viscosity() * longest_step > kExplicitInY * length * length ? 1 : 0;
   });
 
-  // Thomas's algorithm for (1 - b h nu d2/dy2) W = 1.
+  // Thomas's algorithm for (1 - b h nu d2/dy2) W = 1. u and w share it, so it is for the one that
+  // slips less.
+  const int held = mirror(0, kW) < mirror(0, kU) ? kW : kU;
   const double step = kStages.back().viscous.next * step_of_weight(settings, longest_step);
   std::vector<double> back(ny);
   std::vector<double> weight(ny, 1.0);
   for (Index j = 0; j < ny; ++j) {
     const Links link = implicit_links(kU, j);
-    double diagonal = 1 + step * (link.below + link.above + link_to_walls(kU, j));
+    double diagonal = 1 + step * (link.below + link.above + link_to_walls(held, j));
     if (j > 0) {
       diagonal -= step * link.below * back[j - 1];
       weight[j] += step * link.below * weight[j - 1];
@@ -63,8 +64,8 @@ Band::Band(const Case& settings, double longest_step, std::optional<Index> scala
 
   // The pressure solve halves its work if the two halves agree to the bit.
   const std::vector<double>& faces = grid_.y_faces;
-  if (mirrors_[0] == mirrors_[1] && std::equal(faces.begin(), faces.end(), faces.rbegin(),
-                                               [](double a, double b) { return a == -b; }))
+  if (mirror(0, held) == mirror(1, held) && std::equal(faces.begin(), faces.end(), faces.rbegin(),
+                                                       [](double a, double b) { return a == -b; }))
     std::reverse_copy(weight.begin(), weight.begin() + ny / 2, weight.end() - ny / 2);
   weight_ = std::move(weight);
 }
@@ -88,8 +89,8 @@ double Band::explicit_rate(int component, Index j) const {
 double Band::link_to_walls(int component, Index j) const {
   if (component == kV) return 0;
   const Links link = implicit_links(component, j);
-  return -(j == 0 ? mirrors_[0] * link.below : 0) -
-         (j + 1 == grid_.ny() ? mirrors_[1] * link.above : 0);
+  return -(j == 0 ? mirror(0, component) * link.below : 0) -
+         (j + 1 == grid_.ny() ? mirror(1, component) * link.above : 0);
 }
 
 double relaxation_diagonal(const Case& settings, Index j) {

@@ -36,14 +36,25 @@ class Band {
   double link_to_walls(int component, Index j) const;
 
   // W(y), the band's response to a uniform force at a long step: 1 outside the band, and
-  // falling to 0 at a wall. Whatever is added to u and w after the implicit solve is weighted by
-  // it, or it would be slip.
+  // falling to 0 at a wall without slip. Whatever is added to u and w after the implicit solve is
+  // weighted by it, or it would be slip.
   const Table<double>& weight() const { return weight_; }
 
+  // Advection through such a wall is explicit, and so is that of v beside it. Nothing looks there
+  // for an excess, and viscosity is the faster on any grid that resolves the wall.
+  bool is_beside_blowing(Index j, WallSide side) const {
+    return walls_[static_cast<Index>(side)].blows() && walls_[static_cast<Index>(side)].inside == j;
+  }
+
  private:
+  double mirror(Index side, int component) const {
+    return walls_[side].ghost(*field_ == kU ? component : *field_).mirror;
+  }
+
   const Grid& grid_;
   Constant<double> viscosity_;
-  Table<double> mirrors_;  // of the walls' ghosts
+  Table<Wall> walls_;
+  Constant<Index> field_;  // of its scalar, or else kU
   Table<std::uint8_t> joins_;
   Table<double> weight_;
 };

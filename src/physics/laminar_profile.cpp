@@ -52,8 +52,10 @@ std::vector<LevelMap> level_maps(const Case& settings) {
   return found;
 }
 
-// In the computing frame, for a given force along x.
-Profile solve_linear(const Case& settings, const std::vector<Damping>& damping, double force) {
+// In the computing frame, for a given force along x. w's ghosts have the mirrors of u's, and gain
+// `added`.
+Profile solve_with_mirrors_of_u(const Case& settings, const std::vector<Damping>& damping,
+                                double force, std::array<double, 2> added) {
   const Grid& grid = settings.grid;
   const double nu = settings.flow.viscosity;
   const Horizontal canopy = terms::Canopy(settings).velocity(0);
@@ -72,7 +74,8 @@ Profile solve_linear(const Case& settings, const std::vector<Damping>& damping, 
       if (wall.inside != j) continue;
       const double to_wall = nu * (wall.beyond < j ? link.below : link.above);
       own -= to_wall * wall.ghosts[kU].mirror;
-      z[j] += to_wall * std::complex(wall.ghosts[kU].offset, wall.ghosts[kW].offset);
+      z[j] += to_wall *
+              std::complex(wall.ghosts[kU].offset, wall.ghosts[kW].offset + added[wall.side()]);
     }
     if (j > 0) {
       own -= nu * link.below * back[j - 1];
@@ -83,6 +86,27 @@ Profile solve_linear(const Case& settings, const std::vector<Damping>& damping, 
   }
   for (Index j = grid.ny() - 2; j >= 0; --j) z[j] += back[j] * z[j + 1];
   return z;
+}
+
+// If w slips by another length, its ghosts gain a multiple of the cells inside.
+Profile solve_linear(const Case& settings, const std::vector<Damping>& damping, double force) {
+  const Walls walls = walls_of(settings);
+  const auto wanted_after = [&](std::array<double, 2> added) {
+    const Profile z = solve_with_mirrors_of_u(settings, damping, force, added);
+    for (const Wall& wall : walls)
+      added[wall.side()] =
+          (wall.ghosts[kW].mirror - wall.ghosts[kU].mirror) * z[wall.inside].imag();
+    return added;
+  };
+  std::array<double, 2> added{};
+  if (walls[0].grip[0] != walls[0].grip[1]) {
+    const auto plain = wanted_after({}), lower = wanted_after({1, 0}), upper = wanted_after({0, 1});
+    const double a = 1 + plain[0] - lower[0], b = plain[0] - upper[0];
+    const double c = plain[1] - lower[1], d = 1 + plain[1] - upper[1];
+    added = {(d * plain[0] - b * plain[1]) / (a * d - b * c),
+             (a * plain[1] - c * plain[0]) / (a * d - b * c)};
+  }
+  return solve_with_mirrors_of_u(settings, damping, force, added);
 }
 
 Profile solve_driven(const Case& settings, const std::vector<Damping>& damping) {

@@ -10,6 +10,7 @@
 #include "case/drives.hpp"
 #include "case/extremes.hpp"
 #include "case/scales.hpp"
+#include "case/walls/wall_facts.hpp"
 #include "physics/eddies.hpp"
 #include "physics/laminar_profile.hpp"
 #include "physics/scalar_starts.hpp"
@@ -176,7 +177,8 @@ std::vector<InPlane> profile_of(const Case& settings, bool developed) {
   const bool laminar = settings.initial.kind == StartKind::laminar;
   std::vector<InPlane> profile(grid.ny());
   if (settings.initial.kind == StartKind::rest) return profile;
-  const bool parabolic = flow.rotation[kV] == 0 && !has_level_drag(settings);
+  const bool parabolic =
+      flow.rotation[kV] == 0 && !has_level_drag(settings) && slip_under(settings, 1) == 0;
   if (flow.viscosity > 0 && !parabolic && (laminar || (flow.geostrophic_wind && !developed)))
     return laminar_profile(settings);
 
@@ -189,7 +191,8 @@ std::vector<InPlane> profile_of(const Case& settings, bool developed) {
   };
   double mean = 0;
   for (Index j = 0; j < grid.ny(); ++j) mean += shape(grid.y(j)) * grid.dy(j) / height_of(grid);
-  const InPlane walls = mean_wall_velocity(settings);
+  InPlane walls = mean_wall_velocity(settings);
+  if (const double slip = expected_slip(settings); slip != 0) walls[0] += slip;
   const InPlane sliding = sliding_velocity(settings);
   InPlane size{(flow.expected_bulk_velocity + first_pulse_of_bulk(settings) - walls[0]) / mean, 0};
   if (laminar && flow.pressure_gradient && flow.viscosity > 0)

@@ -10,6 +10,11 @@ Walls walls_of(const Case& settings) {
     for (int c = 0; c < kComponents; ++c) wall.ghosts[c] = conditions.of_mean(wall.side(), c);
     for (Index n = 0; n < std::ssize(settings.scalars); ++n)
       wall.scalars[n] = conditions.of_mean(wall.side(), kComponents + n);
+    for (const int c : {kU, kW}) {
+      const double grip = wall.grip[c / 2] = grip_of(settings, wall.side(), c);
+      if (grip != 0) wall.velocity[c / 2] = wall.ghosts[c].offset / (2 * grip);
+    }
+    wall.blown = blows(settings, wall.side()) ? 1 : 0;
   }
   return walls;
 }

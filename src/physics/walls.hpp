@@ -9,15 +9,22 @@ namespace millrace::inline physics {
 struct Wall {
   Index inside = 0;  // the j of the cells that touch it
   Index beyond = 0;  // that of their ghosts
-  // In the computing frame. v is zero on both walls, and the upper one is its ghost plane.
+  // In the computing frame. v has no mean on either wall, and the upper one is its ghost plane.
   std::array<Ghost, kComponents> ghosts{};
   std::array<Ghost, kMostScalars> scalars{};
+  // Along x, and along z.
+  InPlane grip{};      // see grip_of
+  InPlane velocity{};  // its own, in the computing frame; 0 on a lid
+  Index blown = 0;     // not 0 if fluid passes through it
 
   Ghost ghost(Index field) const {
     return field < kComponents ? ghosts[field] : scalars[field - kComponents];
   }
   WallSide side() const { return beyond < 0 ? kLowerWall : kUpperWall; }
-  bool slips() const { return ghosts[kU].mirror > 0; }
+  Index face() const { return std::max(inside, beyond); }
+  Index inwards() const { return inside - beyond; }
+  bool has_stress() const { return grip != InPlane{}; }
+  bool blows() const { return blown != 0; }
 };
 
 // The lower, then the upper.

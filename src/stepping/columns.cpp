@@ -2,12 +2,14 @@
 
 #include "case/scales.hpp"
 #include "case/terms/traits.hpp"
+#include "case/walls/wall_facts.hpp"
 
 namespace millrace::inline stepping {
 
 void add_columns(const Case& settings, const Measures& measures, Row& row) {
   const std::array<std::string, 2> sides{"bottom", "top"};
-  if (has_moving_walls(settings)) row["wall_power"] = measures.work.of_walls;
+  if (has_moving_walls(settings) || !has_plain_walls(settings))
+    row["wall_power"] = measures.work.of_walls;
   if (terms::traits_of(settings).pulls_wall)
     row[relief_of(settings).exists() ? "surface_stress" : "canopy_stress"] =
         measures.work.pulls[0].u + measures.work.pulls[1].u;

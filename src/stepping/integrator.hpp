@@ -80,6 +80,10 @@ class Integrator {
   void read_state(ByteView scalars, ArraySource& arrays, Extent extent);
   void split_stored(ArraySource& arrays, bool has_p_before);
 
+  PressureGuess present_pressure() const {
+    return history_.pressure_times(block.team.layout.scheme).extrapolate(0);
+  }
+
   // Of the numbers that carry the run on.
   std::uint64_t digest() const;
 

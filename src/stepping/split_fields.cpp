@@ -89,7 +89,7 @@ void split_built_in_velocity(const Case& settings, const Block& block, SplitFiel
 MILLRACE_IN_BOTH_PRECISIONS(split_built_in_velocity);
 
 std::array<double, 2> extremes_of(const Block& block, const ConstView& whole) {
-  const Box& box = block.box;
+  const Box& box = whole.box;
   std::array<double, 2> largest{-INFINITY, -INFINITY};
   for (Index j = box.y.begin; j < box.y.end; ++j)
     for (Index k = box.z.begin; k < box.z.end; ++k)
@@ -100,6 +100,17 @@ std::array<double, 2> extremes_of(const Block& block, const ConstView& whole) {
   over_job.finish(largest);
   return {-largest[0], largest[1]};
 }
+
+template <class Real>
+bool has_any_in_plane(const Block& block, const BasicView<Real>& field, Index j) {
+  const Box plane{{j, j + 1}, block.box.z, block.box.x};
+  std::vector<double> values(plane.size());
+  const View copy = View::packed(values.data(), plane);
+  copy_overlap(field, copy);
+  const auto [least, greatest] = extremes_of(block, copy);
+  return least != 0 || greatest != 0;
+}
+MILLRACE_IN_BOTH_PRECISIONS(has_any_in_plane);
 
 template <class Real>
 void subtract(const Block& block, const ConstView& whole, const MeanProfile& profile,

@@ -33,6 +33,10 @@ void subtract(const Block& block, const ConstView& whole, const MeanProfile& pro
 // The least and the greatest value on any rank.
 std::array<double, 2> extremes_of(const Block& block, const ConstView& whole);
 
+// Whether plane j has any value but 0, on any rank.
+template <class Real>
+bool has_any_in_plane(const Block& block, const BasicView<Real>& field, Index j);
+
 // Whether any has, or may first be given, only fluctuations that its usual rounding would spoil.
 bool has_faint_field(const Case& settings, const Block& block, const SplitFields<double>& fields);
 

@@ -214,8 +214,8 @@ void Stepper<Real>::check_correction(BitSum<Real> p_before) const {
 
 template <class Real>
 Measures Stepper<Real>::measure(const SplitFields<Real>& fields, const Pressures<Real>& pressures,
-                                double time) {
-  tables_.prepare({.time = time, .measures = true}, fields.means, fields.means,
+                                PressureGuess present, double time) {
+  tables_.prepare({.time = time, .measures = true, .pressure = present}, fields.means, fields.means,
                   block_.team.threads);
   fields.means.verify();
   run({fields.fluctuations, {}, pressures.p, pressures.p_before});

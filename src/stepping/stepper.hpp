@@ -83,7 +83,8 @@ class Stepper {
     halo_.round_for(needs);
   }
 
-  Measures measure(const SplitFields<Real>& fields, const Pressures<Real>& pressures, double time);
+  Measures measure(const SplitFields<Real>& fields, const Pressures<Real>& pressures,
+                   PressureGuess present, double time);
 
   void fill_ghosts(SplitFields<Real>& fields, const BasicView<Real>& pressure, double time,
                    bool projected = true);

@@ -1,5 +1,7 @@
 #include "stepping/tile_results.hpp"
 
+#include "stepping/wall_flow.hpp"
+
 namespace millrace::inline stepping {
 
 template <class Real>
@@ -66,6 +68,7 @@ void TileResults<Real>::measure_work(Index j) {
   const SheetQueue<Real>& velocity = sheets_.velocity().level(0);
   for (const Wall& wall : tables.equations.walls) {
     if (!tables.walls_move || wall.inside != j) continue;
+    if (wall.blows()) add_power_of_blowing(sheets_, wall, groups);
     const double friction = tables.flow.viscosity * tables.spacings[j].per_dy;
     for (const int c : {kU, kW}) {
       const MeanProfile& mean = tables.means[0][c];

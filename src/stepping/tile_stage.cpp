@@ -16,7 +16,7 @@ Stencil<Real> older_in(Carried<Real>& own, int stage, Index j) {
 
 template <class Real>
 TileStage<Real>::TileStage(TileSheets<Real>& sheets, int number)
-    : sheets_(sheets), number_(number), ground_(sheets.tables) {
+    : sheets_(sheets), number_(number), ground_(sheets.tables), wall_flow_(sheets, number) {
   for (Carried<Real>& own : sheets.carried)
     solves_.emplace_back(own.pool, sheets.ledger, sheets.ny, sheets.most_rows());
 }
@@ -28,6 +28,7 @@ void TileStage<Real>::begin_tile() {
   was_fast_ = false;
   for (ByRow<RowFlags>& face : fast_) face.fill(patch_.rows, 0);
   search_.begin_tile(patch_);
+  wall_flow_.begin_tile();
 }
 
 template <class Real>
@@ -196,6 +197,7 @@ void TileStage<Real>::fill_ghosts(const Wall& wall, bool before_solve) {
         });
     }
   }
+  if (wall.blows()) wall_flow_.put(wall);
 }
 
 template class TileStage<double>;

@@ -5,6 +5,7 @@
 #include "stepping/ground_sweep.hpp"
 #include "stepping/implicit_solve.hpp"
 #include "stepping/tile_sheets.hpp"
+#include "stepping/wall_flow.hpp"
 
 namespace millrace::inline stepping {
 
@@ -40,6 +41,7 @@ class TileStage {
   const int number_;
   std::vector<ImplicitSolve<Real>> solves_;  // for each that is carried
   GroundSweep<Real> ground_;
+  WallFlow<Real> wall_flow_;
 
   Patch patch_;                          // of its result
   Index system_begin_ = 0;               // the lowest plane that is not final

@@ -247,7 +247,7 @@ void Totals::measure_walls(const SweepTables& tables, Measures& measures) {
     };
     for (const ScalarTables& scalar : tables.scalars)
       measures.scalars[scalar.number].fluxes[side] = flux_in(scalar.field, scalar.band.viscosity());
-    if (wall.slips()) continue;
+    if (!wall.has_stress()) continue;
     Horizontal stress{-flux_in(kU, flow_.viscosity), -flux_in(kW, flow_.viscosity)};
     if (pulls_wall_) stress.add(measures.work.pulls.at(side));
     measures.stresses[side] = stress;

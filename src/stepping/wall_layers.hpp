@@ -17,6 +17,9 @@ class WallLayers {
 
   // Fills the ghosts beyond the walls. If the velocity is `projected`, and float, it also mends v
   // on the first faces. A second call changes nothing.
+  //
+  // No save holds v on the upper wall. Where that is fed back, it follows from continuity once the
+  // velocity is `projected`, and is 0 before. Where it is given, so is the lower wall's until then.
   void complete(const FieldsOf<Real>& fields, double time, bool projected);
   // Sets v in these rows of plane j to zero, if `complete` will mend it. A halo is then coded from
   // the same values after a step as after a restore.
@@ -27,7 +30,9 @@ class WallLayers {
   bool mends(Index face) const { return mends(walls_[0], face) || mends(walls_[1], face); }
   void take_sums(const FieldsOf<Real>& fields, bool projected);
   void mirror(const FieldsOf<Real>& fields, const Wall& wall, Index k) const;
-  void take_v_from_continuity(const FieldsOf<Real>& fields, const Wall& wall, Index k) const;
+  void blow(const FieldsOf<Real>& fields, const Wall& wall, Index k, bool projected) const;
+  void take_v_from_continuity(const FieldsOf<Real>& fields, Index face, Index towards,
+                              Index k) const;
 
   const Block& block_;
   RestingSums<Real>& sums_;

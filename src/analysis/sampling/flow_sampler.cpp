@@ -37,6 +37,22 @@ void FlowSampler::add_wall_waves(Statistic statistic, const Flow& flow) {
   }
 }
 
+void FlowSampler::add_blowing(const Flow& flow) {
+  if (kind_of(Statistic::blowing).width(settings_) == 0) return;
+  const Box box = flow.v.box();
+  for (const FrictionWall& wall : friction_walls_) {
+    double squares = 0;
+    const auto add_squares = [&](const auto& v) {
+      for (Index k = box.z.begin; k < box.z.end; ++k)
+        for (const double value : std::span(v.line(wall.face, k), box.x.size()))
+          squares += value * value;
+    };
+    std::visit(add_squares, flow.v.fluctuation);
+    squares *= *per_cell_;
+    sums_.add(Statistic::blowing, wall.cell, 0, std::span(&squares, 1));
+  }
+}
+
 void FlowSampler::add(const Flow& flow) {
   terms_.attach(flow.readings);
   for (const terms::Holder holder : terms::kHolders)
@@ -47,6 +63,7 @@ void FlowSampler::add(const Flow& flow) {
   add_rows(Statistic::spanwise_flux, 1, spanwise_flux_,
            [&](Index j, Index) { return sum_spanwise_flux(flow, j); });
   add_wall_waves(Statistic::wall_wave, flow);
+  add_blowing(flow);
   conditions_.set_time(flow.time);
   add_rows(Statistic::wall_offsets, scalars_, wall_offsets_, [&](Index j, Index scalar) {
     const Box box = flow.u.box();

@@ -23,6 +23,7 @@ class FlowSampler {
   // `sum(j, place)` gives each of a row's `count` records.
   template <class Record, class Sum>
   void add_rows(Statistic statistic, Index count, std::vector<Record>& rows, const Sum& sum);
+  void add_blowing(const Flow& flow);
   void add_wall_waves(Statistic statistic, const Flow& flow);
 
   const Case& settings_;

@@ -15,12 +15,13 @@ Histograms::Histograms(const Case& settings, ThreadPool& threads)
       histograms_.push_back({Statistic::velocity_pdfs, j, index_of(variable), variable,
                              variable == Variable::v ? std::max<Index>(j, 1) : j});
   for (const FrictionWall& wall : friction_walls(settings)) {
-    const double scale = wall.per_slip / (kWallShearPdfReach * wall_shear_scale(settings));
+    const double reach = kWallShearPdfReach * wall_shear_scale(settings);
     histograms_.push_back({Statistic::wall_shear_pdfs, wall.cell, 0, Variable::u, wall.cell,
-                           wall.u - settings.flow.frame_velocity, scale});
+                           wall.u - settings.flow.frame_velocity, wall.per_slip[0] / reach});
     const bool has_wave = settings.walls.oscillation.has_value();
     histograms_.push_back({has_wave ? Statistic::wall_wave_pdfs : Statistic::wall_shear_pdfs,
-                           wall.cell, has_wave ? 0 : 1, Variable::w, wall.cell, wall.w, scale});
+                           wall.cell, has_wave ? 0 : 1, Variable::w, wall.cell, wall.w,
+                           wall.per_slip[1] / reach});
   }
   for (Histogram& histogram : histograms_) histogram.written = histogram.checksum();
 }

@@ -5,6 +5,7 @@
 
 #include "analysis/statistics/column.hpp"
 #include "analysis/statistics/profiles.hpp"
+#include "physics/walls.hpp"
 
 namespace millrace::inline analysis {
 
@@ -42,6 +43,10 @@ inline void add_budget(NamedTerms terms, const Quantity& kind, std::vector<Quant
   }
 }
 
+inline std::array<double, 2> mirrors_of(const Walls& walls, Index field) {
+  return {walls[0].ghost(field).mirror, walls[1].ghost(field).mirror};
+}
+
 // Of u, w or a scalar, about the plane's mean.
 struct Tangential {
   WallNormalColumn square, flux_of_square;     // at the centres; on the faces
@@ -58,14 +63,14 @@ inline WallNormalColumn from_both_sides(const WallNormalColumn& lower,
   return zero_at_walls((appended(lower, 0) + prepended(0, upper)) / 2.0);
 }
 
-// `sums` has the squared differences. Beyond the top, the fluctuation is `mirror` times its image.
-// `waves` has the fluctuations of any walls that have some.
-inline Tangential with_slopes(Tangential sums, const Spacings& d, double mirror,
+// `sums` has the squared differences. Beyond each wall, the fluctuation is its mirror times its
+// image. `waves` has the fluctuations of any walls that have some.
+inline Tangential with_slopes(Tangential sums, const Spacings& d, std::array<double, 2> mirrors,
                               std::span<const WallWaveSums<>> waves = {}) {
   const std::size_t ny = d.dy.size();
-  WallNormalColumn across =
-      appended(sums.along_y, (1 - mirror) * (1 - mirror) * sums.square[ny - 1]);
-  WallNormalColumn slope = d.slope_on_faces(sums.square);
+  const auto [below, above] = mirrors;
+  WallNormalColumn across = appended(sums.along_y, (1 - above) * (1 - above) * sums.square[ny - 1]);
+  WallNormalColumn slope = d.slope_on_faces(sums.square, below * below, above * above);
   for (std::size_t side = 0; side < waves.size(); ++side) {
     const auto [square, product] = waves[side];
     slope[side * ny] = (side == 0 ? -4 : 4) * (square - product) / d.gap[side * ny];

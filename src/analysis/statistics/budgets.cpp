@@ -19,7 +19,7 @@ class Budgets {
       : samples_(records_in<BudgetSample>(averages(Statistic::budgets))),
         waves_(records_in<WallWaveSums<>>(averages(Statistic::travelling_wave))),
         nu_(settings.flow.viscosity),
-        sign_above_(walls_of(settings).back().ghosts[kU].mirror),
+        walls_(walls_of(settings)),
         d_(settings.grid) {}
 
   Budget uu() const {
@@ -71,7 +71,8 @@ class Budgets {
     budget[kTurbulentDiffusion] = means(advection - production);
     budget[kViscousDiffusion] = at_centres(face_diffusion(stress));
     budget[kDissipation] = means(viscous) - budget[kViscousDiffusion];
-    budget[kPressureDiffusion] = means(-d_.slope_on_faces(pu, -1, sign_above_));
+    budget[kPressureDiffusion] =
+        means(-d_.slope_on_faces(pu, walls_[0].ghosts[kU].mirror, walls_[1].ghosts[kU].mirror));
     budget[kPressureStrain] = means(pressure) - budget[kPressureDiffusion];
     return budget;
   }
@@ -96,7 +97,7 @@ class Budgets {
     return nu_ * d_.slope_on_faces(d_.slope_at_centres(faces));
   }
 
-  Tangential tangential(TangentialSums<> BudgetSums::*a,
+  Tangential tangential(TangentialSums<> BudgetSums::*a, int component,
                         std::span<const WallWaveSums<>> waves) const {
     const auto of = [&](double TangentialSums<>::*member) {
       return column_of(samples_, [&](const BudgetSample& at) { return at.plane.*a.*member; });
@@ -104,15 +105,16 @@ class Budgets {
     using Sums = TangentialSums<>;
     return with_slopes({of(&Sums::square), of(&Sums::lower_flux_of_square), of(&Sums::along_x),
                         of(&Sums::along_y), of(&Sums::along_z)},
-                       d_, sign_above_, waves);
+                       d_, mirrors_of(walls_, component), waves);
   }
 
   std::span<const BudgetSample> samples_;
   std::span<const WallWaveSums<>> waves_;
-  double nu_, sign_above_;
+  double nu_;
+  Walls walls_;
   Spacings d_;
-  Tangential u_ = tangential(&BudgetSums::u, {});
-  Tangential w_ = tangential(&BudgetSums::w, waves_);
+  Tangential u_ = tangential(&BudgetSums::u, kU, {});
+  Tangential w_ = tangential(&BudgetSums::w, kW, waves_);
   WallNormalColumn v_along_x_ = on_faces(PLANES(v.along_x) / (d_.dx * d_.dx));
   WallNormalColumn v_along_z_ = on_faces(PLANES(v.along_z) / (d_.dz * d_.dz));
 };

@@ -48,6 +48,7 @@ Index of_travelling_wave(const Case& settings) {
   const auto& wave = settings.walls.oscillation;
   return wave && wave->wavenumber != 0 ? of_wave(settings) : 0;
 }
+Index of_blowing(const Case& settings) { return blows(settings, kUpperWall) ? 1 : 0; }
 Index of_unsteady_mean(const Case& settings) {
   return has_unsteady_mean(settings) ? kValuesIn<PlaneMomentSample> : 0;
 }
@@ -91,6 +92,7 @@ const std::array<StatisticKind, kStatisticCount> kStatisticKinds{{
   {"local_forces",        all,    false, false, of_local_forces},
   {"sources",             all,    true,  false, per_scalar<of_sources>},
   {"upper_drag",          all,    false, false, of_upper_drag},
+  {"blowing",             walls,  false, false, of_blowing},
 }};
 // clang-format on
 

@@ -41,6 +41,7 @@ enum class Statistic {
   local_forces,   // the DragSums of the turbines and maps that no wall holds; see old_drags.hpp
   sources,        // each scalar's SourceSums, if the case has [[forces]]
   upper_drag,     // the DragSums of what the upper wall holds
+  blowing,        // the square of v on each wall, if the upper one blows
 };
 
 // By terms::Holder.
@@ -60,7 +61,7 @@ struct StatisticKind {
   Statistic statistic() const;
 };
 
-inline constexpr Index kStatisticCount = 23;
+inline constexpr Index kStatisticCount = 24;
 extern const std::array<StatisticKind, kStatisticCount> kStatisticKinds;
 
 inline const StatisticKind& kind_of(Statistic statistic) {

@@ -67,7 +67,7 @@ void OwnHeights::add_height(Index j, Index window, const Window& samples,
     const auto [shift_u, shift_w] = shifts.at(side);
     if (wall.cell == j) add_stress(side, wall.stress(mean_u - shift_u, steady_w - shift_w));
     if (!phase)
-      add_stress(side, {0, -wall.per_slip *
+      add_stress(side, {0, -wall.per_slip[1] *
                                swing_.at_height(wall.cell, swing_.part_of_lost_phase(j, mean_w))});
   }
   for (std::size_t holder = 0; const auto [x, z] : held_at(j, window)) {

@@ -66,8 +66,9 @@ Moments moments_of(const Averages& averages, Index ny, Variable variable, double
   const WallNormalColumn skewness = of(&Powers<>::third) / (divisor * std::sqrt(divisor));
   const WallNormalColumn flatness = of(&Powers<>::fourth) / (divisor * divisor);
   if (variable != Variable::v) return {mean, variance, skewness, flatness};
-  return {means(appended(mean, 0)), means(appended(variance, 0)), ratio_at_centres(skewness),
-          ratio_at_centres(flatness)};
+  const std::vector<double>& blown = averages(Statistic::blowing);
+  return {means(appended(mean, 0)), means(appended(variance, blown.empty() ? 0 : blown.back())),
+          ratio_at_centres(skewness), ratio_at_centres(flatness)};
 }
 
 void add_spectra(const Averages& averages, const Case& settings,

@@ -41,7 +41,7 @@ void add_scalar_budgets(const Averages& averages, const Case& settings, Index nu
                sign = averages.symmetry.of_scalar.at(number);
   const Tangential s = with_slopes({of(&Sums::square), of(&Sums::lower_flux_of_square),
                                     of(&Sums::along_x), of(&Sums::along_y), of(&Sums::along_z)},
-                                   d, walls_of(settings).back().scalars.at(number).mirror);
+                                   d, mirrors_of(walls_of(settings), kComponents + number));
   const Budget variance = variance_budget(s, d, diffusivity, of(&Sums::production), {});
   NamedTerms of_variance{{"production", variance[kProduction]},
                          {"dissipation", variance[kDissipation]},

@@ -67,7 +67,8 @@ void add_wall_quantities(const Averages& averages, const Case& settings,
   const std::vector<FrictionWall> walls = friction_walls(settings);
   std::array<InPlane, 2> stress = steady;
   for (std::size_t side = 0; const FrictionWall& wall : walls)
-    stress.at(side++)[1] += wall.per_slip * (averages.swing[wall.cell] - averages.swing_on_walls);
+    stress.at(side++)[1] +=
+        wall.per_slip[1] * (averages.swing[wall.cell] - averages.swing_on_walls);
   const auto add = [&](const std::string& name, Dimension dimension, const auto& of_side) {
     Quantity quantity{"walls/" + name, dimension, {0, 0}, {Abscissa::boundary_y}};
     for (std::size_t side = 0; side < walls.size(); ++side) quantity.values[side] = of_side(side);
@@ -97,7 +98,7 @@ void add_wall_quantities(const Averages& averages, const Case& settings,
   add("power", {3, 0}, [&](auto side) {
     const FrictionWall& wall = walls[side];
     const double of_wave = waves.empty() ? 0 : waves[side].square - waves[side].product;
-    return wall.per_slip * of_wave - wall.u * stress[side][0] - wall.w * stress[side][1];
+    return wall.per_slip[1] * of_wave - wall.u * stress[side][0] - wall.w * stress[side][1];
   });
 }
 

@@ -10,12 +10,15 @@ namespace millrace::inline analysis {
 
 std::vector<FrictionWall> friction_walls(const Case& settings) {
   std::vector<FrictionWall> walls;
-  for (const Wall& wall : walls_of(settings))
-    if (!wall.slips())
-      walls.push_back({std::max(wall.inside, wall.beyond), wall.inside,
-                       wall.ghosts[kU].offset / 2 + settings.flow.frame_velocity,
-                       wall.ghosts[kW].offset / 2,
-                       2 * settings.flow.viscosity / settings.grid.dy(wall.inside)});
+  for (const Wall& wall : walls_of(settings)) {
+    if (!wall.has_stress()) continue;
+    const double sticking = 2 * settings.flow.viscosity / settings.grid.dy(wall.inside);
+    walls.push_back({wall.face(),
+                     wall.inside,
+                     wall.velocity[0] + settings.flow.frame_velocity,
+                     wall.velocity[1],
+                     {sticking * wall.grip[0], sticking * wall.grip[1]}});
+  }
   return walls;
 }
 

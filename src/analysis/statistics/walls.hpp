@@ -9,16 +9,16 @@
 
 namespace millrace::inline analysis {
 
-// A wall that the fluid sticks to.
+// A wall that has a stress.
 struct FrictionWall {
   Index face;
-  Index cell;       // the plane of cells that touches it
-  double u, w;      // with which it slides at time 0
-  double per_slip;  // its shear stress, over the cell's velocity relative to it
+  Index cell;        // the plane of cells that touches it
+  double u, w;       // with which it slides at time 0
+  InPlane per_slip;  // its shear stress, over the cell's velocity relative to it
 
   // With which the fluid pulls the wall along. Any oscillation must have been taken off w.
   InPlane stress(double u_in_cell, double w_in_cell) const {
-    return {per_slip * (u_in_cell - u), per_slip * (w_in_cell - w)};
+    return {per_slip[0] * (u_in_cell - u), per_slip[1] * (w_in_cell - w)};
   }
 };
 

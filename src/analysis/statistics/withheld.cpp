@@ -29,6 +29,10 @@ constexpr const char* kBecauseOfOldDrags =
 constexpr const char* kBecauseOfEntry =
     "It is withheld, since this scalar enters with a value of its own, and develops along the box. "
     "A table [[statistics.averages]] that keeps x gives its statistics.";
+constexpr const char* kBecauseOfBlowing =
+    "It is withheld in the two cells beside a wall that blows, where its sums take v on the wall "
+    "for "
+    "0.";
 
 bool needs_wall_stress(const std::string& name) {
   static const std::regex kNeeds(
@@ -59,6 +63,19 @@ void withhold_in_ground(Quantity& quantity, const Case& settings) {
   }
 }
 
+void withhold_beside_blowing(Quantity& quantity, const Case& settings) {
+  static const std::regex kNeeds(
+      "(folded/)?((scalars/.*/)?budgets/.*|vorticity/(xx|zz)|moments/vw|quadrants/.*)");
+  if (!blows(settings, kLowerWall) || !std::regex_match(quantity.name, kNeeds)) return;
+  const bool has_top = blows(settings, kUpperWall) && !quantity.name.starts_with("folded/");
+  quantity.why_no_values = quantity.why_no_errors = kBecauseOfBlowing;
+  for (auto* numbers : {&quantity.values, &quantity.errors, &quantity.errors_in_wall_units}) {
+    const std::size_t cells = std::min<std::size_t>(2, numbers->size());
+    std::ranges::fill(std::span(*numbers).first(cells), NAN);
+    if (has_top) std::ranges::fill(std::span(*numbers).last(cells), NAN);
+  }
+}
+
 // The wave is in w, and varies along x and y.
 bool is_spoilt_by_wave(const std::string& name) {
   static const std::regex kSpoilt(
@@ -81,6 +98,7 @@ std::string_view why_no_errors(const Convergence& span) {
 void withhold(Quantity& quantity, const Case& settings, const Convergence& span,
               const Regime& regime) {
   withhold_in_ground(quantity, settings);
+  withhold_beside_blowing(quantity, settings);
   if (regime.old_drags.are_mixed() && needs_wall_stress(quantity.name)) {
     quantity.why_no_values = quantity.why_no_errors = kBecauseOfOldDrags;
     blank(quantity.values);

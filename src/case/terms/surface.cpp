@@ -3,6 +3,7 @@
 #include "case/map_doubts.hpp"
 #include "case/taper.hpp"
 #include "case/terms/turbines.hpp"
+#include "case/walls/wall_facts.hpp"
 
 namespace millrace::inline cases::terms {
 namespace {
@@ -161,6 +162,7 @@ void require_fit(const Section& section, const Case& c) {
   refuse_if(c.canopy.drag != 0, "[canopy]; give that drag under [[forces]]");
   refuse_if(c.walls.bottom_velocity != InPlane{} || drives_of(c).walls[0] || c.walls.oscillation,
             "a lower wall that moves");
+  refuse_if(!has_plain_walls(c), "slip or blowing, since the lower wall is under the ground");
   for (Index number = 1; const Turbine& turbine : Turbines::of(c))
     refuse_if(
         cuts_ground(turbine, relief, grid, kMostPlacesUnderRims / std::ssize(Turbines::of(c))),

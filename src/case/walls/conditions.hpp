@@ -3,14 +3,17 @@
 
 #include <variant>
 
+#include "case/walls/blowing.hpp"
 #include "case/walls/scalar_walls.hpp"
 #include "case/walls/steady_walls.hpp"
+#include "case/walls/wall_slip.hpp"
 #include "case/walls/wall_wave.hpp"
 
 namespace millrace::inline cases {
 
 // Each changes what those before it have made.
-using WallCondition = std::variant<SteadyWalls, WallWave, ScalarWalls>;
+using WallCondition =
+    std::variant<SteadyWalls, WallWave, ScalarWalls, WallSlip, Transpiration, Opposition>;
 
 // Those that act in a case, at one time. That is 0 until it is set.
 class WallConditions {
@@ -31,6 +34,15 @@ class WallConditions {
     };
     for (const WallCondition& condition : conditions_) std::visit(add, condition);
   }
+  // Both are only for a wall that blows.
+  template <class Real>
+  void add_blowing(WallSide side, const GhostLine<Real>& line) const {
+    const auto add = [&](const auto& own) {
+      if constexpr (requires { own.add_blowing(side, line); }) own.add_blowing(side, line);
+    };
+    for (const WallCondition& condition : conditions_) std::visit(add, condition);
+  }
+  std::optional<Feedback> feedback(WallSide side) const;
 
  private:
   std::vector<WallCondition> conditions_;
@@ -38,5 +50,7 @@ class WallConditions {
 };
 
 KeyTable walls_table();
+// Once the grid is read: makes a wave periodic in it, and refuses what does not fit.
+void fit_walls_to_box(const Section& grid, Case& c);
 
 }  // namespace millrace::inline cases

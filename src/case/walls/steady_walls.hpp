@@ -1,5 +1,4 @@
-// Walls without slip that slide as a whole, or else a lid on which the fluid slips
-// freely. Nothing flows through either.
+// Walls that slide as a whole, or else a lid on which the fluid slips freely.
 #pragma once
 
 #include "case/scales.hpp"
@@ -47,14 +46,14 @@ class SteadyWalls {
   void on_mean(WallSide side, Index field, Ghost& ghost) const {
     if (field != kU && field != kW) return;
     const auto [u, w] = wall_velocity_at(*settings_, side, time_);
-    ghost = slips(*settings_, side)
-                ? Ghost::with_rise(0)
-                : Ghost::with_value(field == kU ? -(settings_->flow.frame_velocity - u) : w);
+    ghost = Ghost::with_grip(grip_of(*settings_, side, field),
+                             field == kU ? -(settings_->flow.frame_velocity - u) : w);
   }
   double added_in_step(WallSide side, Index field, const WallStage& stage) const {
     const auto& tables = drives_of(*settings_).walls[side];
-    if (!tables || (field != kU && field != kW) || slips(*settings_, side)) return 0;
-    return 2 * stage.added_to_value((*tables)[field == kU ? 0 : 1]);
+    if (!tables || (field != kU && field != kW) || is_lid(*settings_, side)) return 0;
+    return 2 * grip_of(*settings_, side, field) *
+           stage.added_to_value((*tables)[field == kU ? 0 : 1]);
   }
 
  private:

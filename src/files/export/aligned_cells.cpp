@@ -48,12 +48,12 @@ const View& AlignedCells::values_of(Variable variable) {
   if (view.first != nullptr) return view;
   const Grid& grid = field_.grid;
   Box box = cells_;
-  if (variable == Variable::v) ++box.y.end;
+  if (variable == Variable::v) box.y.end = std::min(box.y.end, grid.ny()) + 1;
   if (variable == Variable::w) ++box.z.end;
   const std::string name = array_of(variable, settings_);
-  std::vector<double> fetched(box.size());  // which leaves v at the upper wall 0
+  std::vector<double> fetched(box.size());
   const View all = View::packed(fetched.data(), box);
-  WordSum sum = stored_.read_summed(name, all.sub(box.intersect(grid.cells())));
+  WordSum sum = stored_.read_summed(name, all.sub({box.y, box.z.intersect({0, grid.nz}), box.x}));
   if (box.z.end > grid.nz) {
     View first_lines = all.sub({box.y, {grid.nz, grid.nz + 1}, box.x});
     first_lines.box.z = {0, 1};

@@ -17,7 +17,7 @@ void shift_to_walls(std::span<double> lines, const Case& settings, double time);
 // Values are as stored: u is still relative to the frame. Each variable is fetched once, if needed.
 class AlignedCells : public ArraySource {
  public:
-  // It serves every x at the heights and spanwise places of `cells`.
+  // It serves every x at the heights and spanwise places of `cells`. `stored` has v on both walls.
   AlignedCells(ArraySource& stored, const FieldInfo& field, const Case& settings, const Box& cells);
 
   void read(std::string_view name, const View& into) override;

@@ -6,6 +6,7 @@
 #include "case/drives.hpp"
 #include "case/phases.hpp"
 #include "case/units.hpp"
+#include "case/walls/wall_facts.hpp"
 #include "files/export/average_files.hpp"
 #include "files/export/breaks.hpp"
 #include "files/export/dataset_sequence.hpp"
@@ -116,7 +117,7 @@ void describe(hdf5::Writer& file, const JobResults& job) {
   file.set("viscosity", settings.flow.viscosity);
   file.set("expected_bulk_velocity", settings.flow.expected_bulk_velocity);
   if (drives_of(settings).pulsation) file.set("pulsation_phase", pulsation_phase(settings));
-  if (settings.walls.oscillation) file.set("oscillation_phase", oscillation_phase(settings));
+  if (sine_on_walls(settings)) file.set("oscillation_phase", oscillation_phase(settings));
   if (const double first_x = first_x_at(settings, 0); first_x != 0) file.set("first_x", first_x);
   file.label_with([&settings](const hdf5::Dataset& dataset, const std::string& path) {
     label_flow(dataset, path, settings);

@@ -12,6 +12,7 @@
 #include "files/export/field_parts.hpp"
 #include "files/export/field_plan.hpp"
 #include "files/export/timely_pressure.hpp"
+#include "files/export/upper_wall.hpp"
 #include "files/export/writers.hpp"
 #include "files/export/xdmf.hpp"
 
@@ -309,7 +310,7 @@ class FieldExport {
     added[index_of(Variable::u)] = field_.frame_velocity;
     added[index_of(Variable::p)] = -observed_.mean_pressure;
     std::vector<Tile> tiles =
-        tiles_of(regions, selection_, save_.blocks, field_.grid.ny(),
+        tiles_of(regions, selection_, save_.blocks,
                  aligned_ ? std::vector{Variable::v, Variable::p} : variables_);
     // A tile of p then stands for all the arrays in its cells, so that each is fetched once.
     if (aligned_)
@@ -339,7 +340,8 @@ class FieldExport {
                 {variable, tile.region, tile.source, tile.places}, selection_,
                 added[index_of(variable)], file, targets[chosen - variables_.begin()]);
     };
-    TimelyPressure stored(*save_.arrays, observed_.p_weight);
+    TimelyPressure timely(*save_.arrays, observed_.p_weight);
+    WithUpperWall stored(timely, job_.settings());
     if (!aligned_) return copy(stored, tile.variable);
     AlignedCells cells(stored, field_, job_.settings(), tile.source);
     if (tile.variable == Variable::p) {

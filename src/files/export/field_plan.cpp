@@ -55,15 +55,14 @@ std::vector<Box> cuts_of(const Box& row, const std::vector<Box>& blocks,
 
 // The tiles of one variable over a row of blocks along x.
 std::vector<Tile> tiles_in(const Box& row, const std::vector<Box>& cuts, Variable variable,
-                           Index region, const Selection& selection, Index ny) {
+                           Index region, const Selection& selection) {
   std::vector<Tile> tiles;
   tiles.reserve(cuts.size());
   for (const Box& places : cuts)
     tiles.push_back({variable, region, selection.source_of(places), places});
 
   const Range top{row.y.end, selection.places_of(variable, row).y.end};
-  // The upper wall is not stored, but the lower one has the same zeros.
-  const Index face = selection.top_face() == ny ? 0 : selection.top_face();
+  const Index face = selection.top_face();
   for (const Box& below : cuts) {
     if (top.empty() || below.y.end != top.begin) continue;
     const Box places{top, below.z, below.x};
@@ -121,8 +120,7 @@ std::vector<Box> regions_of(const Part& part, const Selection& selection,
 }
 
 std::vector<Tile> tiles_of(const std::vector<Box>& regions, const Selection& selection,
-                           const std::vector<Box>& blocks, Index ny,
-                           const std::vector<Variable>& variables) {
+                           const std::vector<Box>& blocks, const std::vector<Variable>& variables) {
   const std::vector<Box> held = places_in(blocks, selection);
   std::map<std::array<Index, 4>, Tile> ordered;  // by group, turn, variable and row
   Index machines_before = 0;
@@ -138,8 +136,7 @@ std::vector<Tile> tiles_of(const std::vector<Box>& regions, const Selection& sel
         const std::vector<Box> cuts = cuts_of(row, in_row, selection);
         const Index group = machines_before / kMachinesAtOnce;
         for (const Variable variable : variables)
-          for (Index turn = 0;
-               const Tile& tile : tiles_in(row, cuts, variable, region, selection, ny))
+          for (Index turn = 0; const Tile& tile : tiles_in(row, cuts, variable, region, selection))
             ordered[{group, turn++, index_of(variable), machines_before}] = tile;
         machines_before += std::max<Index>(std::ssize(in_row), 1);
       }

@@ -39,7 +39,7 @@ struct Tile {
 
 // They cover each variable over each region once, in the order in which to fetch them.
 std::vector<Tile> tiles_of(const std::vector<Box>& regions, const Selection& selection,
-                           const std::vector<Box>& blocks, Index ny,
+                           const std::vector<Box>& blocks,
                            const std::vector<Variable>& variables = {kVariables.begin(),
                                                                      kVariables.end()});
 

@@ -10,6 +10,7 @@
 #include "case/precision.hpp"
 #include "case/pulsed_bulk.hpp"
 #include "case/unused_start.hpp"
+#include "case/walls/wall_facts.hpp"
 #include "files/import/cans_evidence.hpp"
 #include "files/import/filled_ground.hpp"
 #include "files/import/hdf5_variable.hpp"
@@ -29,11 +30,11 @@ constexpr Index kSlabPoints = 1 << 20;
   fail<BadInput>("cannot start from {}: {}", path.string(), cause.what());
 }
 
-// Any format's values as they are stored, but for v on the wall.
+// Any format's values as they are stored, but for v on a wall that does not blow.
 class FiniteField : public ArraySource {
  public:
-  FiniteField(std::shared_ptr<StoredVelocity> arrays, Path path)
-      : arrays_(std::move(arrays)), path_(std::move(path)) {}
+  FiniteField(std::shared_ptr<StoredVelocity> arrays, Path path, bool is_blown)
+      : arrays_(std::move(arrays)), path_(std::move(path)), is_blown_(is_blown) {}
 
   void read(std::string_view name, const View& into) override {
     try {
@@ -49,7 +50,7 @@ class FiniteField : public ArraySource {
           if (!std::isfinite(value))
             fail<BadInput>("{}: {}[{}, {}, {}] is {}, but a start field must be finite",
                            path_.string(), name, j, k, i, value);
-          if (is_on_wall) value = 0;
+          if (is_on_wall && !is_blown_) value = 0;
         }
     }
   }
@@ -57,6 +58,7 @@ class FiniteField : public ArraySource {
  private:
   std::shared_ptr<StoredVelocity> arrays_;
   Path path_;
+  bool is_blown_;
 };
 
 // The solvers apply initial.scale, as they do to a job's field.
@@ -66,7 +68,7 @@ class CheckedField : public ArraySource {
       : found_(found),
         path_(path),
         settings_(std::move(settings)),
-        stored_(found.arrays, path),
+        stored_(found.arrays, path, blows(settings_, kLowerWall)),
         converted_(stored_, found.grid, settings_.grid, 0, found.conversion,
                    [this] { return plane_means(); }) {
     inherit(found.conversion.inherited, settings_);
@@ -84,7 +86,7 @@ class CheckedField : public ArraySource {
       FilledGround stored(stored_, found_.grid, found_.relief);
       FilledGround converted(*this, found_.grid, found_.relief);
       const FlowThroughWall lower = flow_through_wall(found_.grid, *found_.arrays, 0);
-      Survey survey = survey_of(found_.grid, converted);
+      Survey survey = survey_of(found_.grid, converted, blows(settings_, kLowerWall));
       const FlowThroughWall upper =
           flow_through_wall(found_.grid, *found_.arrays, found_.grid.ny());
       // It is judged against the flow rate without the pulsation, which may take that through 0.
@@ -114,7 +116,9 @@ class CheckedField : public ArraySource {
         else
           require_working_buoyancy(settings_, scalar);
       const double through_walls =
-          std::max(std::hypot(lower.mean, lower.rms), std::hypot(upper.mean, upper.rms));
+          blows(settings_, kLowerWall)
+              ? 0
+              : std::max(std::hypot(lower.mean, lower.rms), std::hypot(upper.mean, upper.rms));
       survey.bulk_velocity = bulk - first_pulse_of_bulk(settings_) / scale;
       return lost_parts(survey, factor * through_walls, settings_);
     } catch (const BadInput&) {

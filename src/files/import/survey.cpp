@@ -142,7 +142,7 @@ void look_for_spike(const char* name, const Plane& values, double spacing, Index
 
 }  // namespace
 
-Survey survey_of(const Grid& grid, ArraySource& velocity) {
+Survey survey_of(const Grid& grid, ArraySource& velocity, bool walls_blow) {
   const Index ny = grid.ny(), lines = grid.nz;
   const bool may_be_transposed = grid.nx == grid.nz;
   const auto zeros = Plane::Zero(lines, grid.nx);
@@ -153,11 +153,12 @@ Survey survey_of(const Grid& grid, ArraySource& velocity) {
   std::array<double, 3> upper_energy{};
   double mean_energy = 0, fine_energy = 0, exchanged_energy = 0, normal_energy = 0,
          lower_energy = 0, centred_energy = 0;
+  if (walls_blow) read_plane(velocity, "v", 0, layer.v_above);
   for (Index j = 0; j < ny; ++j) {
     std::swap(layer.v, layer.v_above);
     read_plane(velocity, "u", j, layer.u);
     read_plane(velocity, "w", j, layer.w);
-    if (j + 1 < ny)
+    if (j + 1 < ny || walls_blow)
       read_plane(velocity, "v", j + 1, layer.v_above);
     else
       layer.v_above = zeros;

@@ -40,7 +40,7 @@ struct Survey {
   bool is_at_centres = false;
 };
 
-// Reads "u", "v" and "w" once, in rising y.
-Survey survey_of(const Grid& grid, ArraySource& velocity);
+// Reads "u", "v" and "w" once, in rising y. v on the walls counts as 0, unless they blow.
+Survey survey_of(const Grid& grid, ArraySource& velocity, bool walls_blow);
 
 }  // namespace millrace::inline files

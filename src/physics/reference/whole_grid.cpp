@@ -5,6 +5,7 @@
 
 #include "case/drives.hpp"
 #include "case/phases.hpp"
+#include "case/walls/wall_slip.hpp"
 
 namespace millrace::inline physics::reference {
 
@@ -15,6 +16,7 @@ double WholeGrid::at(const WholeField& f, Cell c) const {
 
 double WholeGrid::at(const Level& u, int field, Cell c) const {
   if (!is_beyond_wall(c)) return at(u.fields[field], c);
+  if (field == kV && c[kV] > 0 && !u.upper_v.empty()) return at(u.upper_v, {c[kU], 0, c[kW]});
   return ghost(field, c, u.time, at(u.fields[field], moved(c, kV, c[kV] < 0 ? 1 : -1)));
 }
 
@@ -38,12 +40,15 @@ double WholeGrid::ghost(int field, Cell c, double time, double inside) const {
   const auto [u, w] = tables ? InPlane{on_wall((*tables)[0]), on_wall((*tables)[1])}
                              : wall_velocity_at(settings, top ? 1 : 0, 0);
   const double frame = settings.flow.frame_velocity;
-  if (field == kU) return 2 * (u - frame) - inside;
+  // Midway, the velocity past the wall is the slip length times the slope.
+  const double cells = WallSlip::lengths(settings)[field / 2] / grid.dy(top ? grid.ny() - 1 : 0);
+  const auto beside = [&](double wall) { return (wall + (cells - 0.5) * inside) / (cells + 0.5); };
+  if (field == kU) return beside(u - frame);
   const Oscillation wave = walls.oscillation.value_or(Oscillation{});
   const double x = (static_cast<double>(c[kU]) + 0.5) * grid.dx() + first_x_at(settings, time);
   const double phase =
       2 * std::numbers::pi * time / wave.period + oscillation_phase(settings) - wave.wavenumber * x;
-  return 2 * (w + wave.amplitude * std::sin(phase)) - inside;
+  return beside(w + wave.amplitude * std::sin(phase));
 }
 
 double WholeGrid::length(int axis, Index j) const {

@@ -25,6 +25,7 @@ inline Cell moved(Cell cell, int axis, Index n) {
 struct Level {
   std::vector<WholeField> fields;
   double time = 0;
+  WholeField upper_v;  // on the upper wall, if that blows
 };
 
 // One row of own x[j] - below x[j - 1] - above x[j + 1] = r.

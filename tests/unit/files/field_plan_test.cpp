@@ -37,9 +37,11 @@ TEST(FieldPlan, ThePartsTilesCoverEachVariableOnceOnAnyLayout) {
     std::multiset<std::array<Index, 3>> lines;
     for (Part part{1, up_to(20)}; part.number <= part.count; ++part.number) {
       const auto regions = regions_of(part, selection, blocks);
-      for (const Tile& tile : tiles_of(regions, selection, blocks, cells.y.end)) {
+      for (const Tile& tile : tiles_of(regions, selection, blocks)) {
         ASSERT_EQ(tile.places.x, selection.written().x);
-        ASSERT_EQ(tile.source.intersect(cells), tile.source);
+        Box stored = cells;
+        if (tile.variable == Variable::v) ++stored.y.end;  // the upper wall
+        ASSERT_EQ(tile.source.intersect(stored), tile.source);
         ASSERT_EQ(selection.places_of(tile.variable, regions[tile.region]).intersect(tile.places),
                   tile.places);
         for (Index j = tile.places.y.begin; j < tile.places.y.end; ++j)
@@ -60,7 +62,7 @@ TEST(FieldPlan, PartsOfALargeFieldAreEqualAndReadWholePlanesOfFewBlocks) {
     for (Part part{1, 64}; part.number <= part.count; part.number += 7) {
       std::set<const Box*> machines;
       Index points = 0;
-      for (const Tile& tile : tiles_of(regions_of(part, whole, blocks), whole, blocks, 512)) {
+      for (const Tile& tile : tiles_of(regions_of(part, whole, blocks), whole, blocks)) {
         points += tile.variable == Variable::u ? tile.source.size() : 0;
         for (const Box& block : blocks) {
           const Box share = block.intersect(tile.source);
@@ -84,8 +86,8 @@ TEST(FieldPlan, EachBrickIsReadOnceForAVariable) {
     for (const Selection& selection :
          {Selection{cells, 1, 1, 1}, Selection{{{3, 70}, {9, 650}, {5, 300}}, 4, 3, 2}}) {
       std::set<std::pair<const Box*, Index>> read;
-      for (const Tile& tile : tiles_of(regions_of({}, selection, blocks), selection, blocks,
-                                       cells.y.end, {Variable::u}))
+      for (const Tile& tile :
+           tiles_of(regions_of({}, selection, blocks), selection, blocks, {Variable::u}))
         for (const Box& block : blocks)
           for (const Index brick : Bricks(block).meeting(block.intersect(tile.source)))
             ASSERT_TRUE(read.emplace(&block, brick).second);

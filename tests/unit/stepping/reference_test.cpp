@@ -5,6 +5,7 @@
 #include "case/phases.hpp"
 #include "case/step_size.hpp"
 #include "case/terms/terms.hpp"
+#include "case/walls/conditions.hpp"
 #include "physics/fields.hpp"
 #include "physics/reference/step.hpp"
 #include "physics/scalar_starts.hpp"
@@ -255,6 +256,39 @@ TEST(FusedStep, AgreesWithThePlainReference) {
         largest_cfl_in_y(settings.grid, fused.arrays, 0.2) > 1.5 * kExplicitCflInY ? 1 : 0;
   }
   EXPECT_GT(with_excess, 5);
+}
+
+TEST(FusedStep, AgreesWithThePlainReferenceAtWallsThatSlipOrBlow) {
+  for (int trial = 0; trial < 21; ++trial) {
+    const Index nx = 16 + 3 * (trial % 7), nz = 9 + trial % 4 * 3;
+    Case settings = channel({0.5 * nx, 0.4 * nz, nx, nz, tanh_faces(9 + trial, 0.5 * (trial % 5))},
+                            trial % 4 == 3 ? 1e-4 : 1e-2, 0.3 * (trial % 4));
+    // The reference bends a table's ghost for the integral of its diffusion, and would blow that in
+    // too. So walls that blow get only features without tables.
+    if (trial >= 6) add_features(trial % 3 == 0 ? trial : 8 * trial + trial / 3 % 3, settings);
+    settings.walls.oscillation.reset();
+    if (trial % 3 == 0) settings.own.edit<WallSlip::Settings>() = {{0.03 * (trial % 9), 0.1}};
+    if (trial % 3 == 1) settings.own.edit<Opposition::Settings>() = {0.3, 1 - 0.02 * (trial - 1)};
+    if (trial % 3 == 2)
+      settings.own.edit<Transpiration::Settings>() = {
+          Oscillation{0.1, 3, -2 * M_PI / settings.grid.lx}};
+    settings.time.dt = 0.2;
+    Arrays rolls = noisy_rolls(settings.grid);
+    Outcome start = simulate(
+        settings,
+        {.scheme = Scheme::rk3_one_solve, .steps = 2, .velocity = &rolls, .sizes = {0.02, 0.03}});
+    Outcome fused = start;
+    const double long_share = 0.5 * (trial / 3 % 3);
+    impose_long_share(fused, 0.1, long_share);
+    fused = simulate(settings, {.scheme = Scheme::rk3_one_solve,
+                                .in_x = 1 + trial % 2,
+                                .in_z = 1 + trial / 2 % 2,
+                                .saved = &fused,
+                                .sizes = {0.1}});
+    EXPECT_LT(distance(fused.arrays, after_reference_steps(settings, start, {0.1}, long_share)),
+              1e-12)
+        << trial;
+  }
 }
 
 TEST(FusedStep, AgreesWithThePlainReferenceInAFringe) {

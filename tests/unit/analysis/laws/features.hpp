@@ -73,6 +73,16 @@ inline constexpr std::array kFeatures = std::to_array<Feature>({
        d.set("walls.oscillation", "{{amplitude = {}, period = {}, wavenumber = {}}}",
              0.3 * d.strength * d.side(), kPeriod, 2 * std::numbers::pi / d.height);
      }, kUnsteady},
+    {"slip", kOf<WallSlip>, [](Draft& d) {
+       d.set("walls.slip_length", "[{}, {}]", 0.1 * d.strength, 0.03 * d.strength);
+     }},
+    {"puff", kOf<Transpiration>, [](Draft& d) {
+       d.set("walls.transpiration", "{{amplitude = {}, period = {}, wavenumber = {}}}",
+             0.01 * d.strength, 2 * kPeriod, 2 * std::numbers::pi / d.height);
+     }, kUnsteady},
+    {"control", kOf<Opposition>, [](Draft& d) {
+       d.set("walls.opposition", "{{height = {}, gain = {}}}", 0.11 * d.height, 0.8 * d.strength);
+     }},
     {"spin", kOf<terms::Rotation>, [](Draft& d) {
        const double rate = 0.1 * d.strength;
        d.set("flow.rotation", "[{}, {}, {}]", rate / 2 * d.side(), rate * d.side(), rate);

@@ -75,6 +75,18 @@ std::vector<double> shifted(const std::vector<double>& field, double cells) {
   return result;
 }
 
+// No save holds it. It is what the last cells leave over.
+std::vector<double> v_on_upper_wall(const Grid& grid, const Figures& fields) {
+  const std::vector<double>&u = fields.at("field/u"), &v = fields.at("field/v"),
+        &w = fields.at("field/w");
+  const std::vector<double> next_u = Move{-1, 0}.of(u, "u"), next_w = Move{0, -1}.of(w, "w");
+  std::vector<double> on_wall;
+  for (Index n = (kNy - 1) * kNx * kNz; n < std::ssize(v); ++n)
+    on_wall.push_back(v[n] - grid.dy(kNy - 1) *
+                                 ((next_u[n] - u[n]) / grid.dx() + (next_w[n] - w[n]) / grid.dz()));
+  return on_wall;
+}
+
 // One run of the features, with which the laws compare others.
 class Subject {
  public:
@@ -146,14 +158,18 @@ class Subject {
       for (std::size_t n = 0; n < sums.size(); ++n) sums[n] += values[n] / kSamples;
     };
     const auto add_fields = [&](const MemorySave& save, std::string_view prefix) {
-      for (const auto& [path, field] : fields_of(settings, save, prefix)) {
+      const Figures fields = fields_of(settings, save, prefix);
+      const std::vector<double> upper_v = v_on_upper_wall(settings.grid, fields);
+      for (const auto& [path, field] : fields) {
         const std::string name = path.substr(path.find('/') + 1);
         std::vector<double> centred = field, means(kNy);
         const std::vector<double> ahead =
             Move{name == "u" ? -1 : 0, name == "w" ? -1 : 0}.of(field, name);
         for (Index n = 0; n < std::ssize(field); ++n) {
           const Index above = n + kNx * kNz;
-          centred[n] += name != "v" ? ahead[n] : above < std::ssize(field) ? field[above] : 0;
+          centred[n] += name != "v"                 ? ahead[n]
+                        : above < std::ssize(field) ? field[above]
+                                                    : upper_v[n % (kNx * kNz)];
           means[n / (kNx * kNz)] += (centred[n] /= 2) / (kNx * kNz);
         }
         const std::string mean = name.size() == 1 ? name + "_mean" : "scalars/" + name + "/mean";
@@ -332,13 +348,17 @@ TEST(Features, EachActsAndOnlyTheseAreRefused) {
   std::vector<std::string> refused;
   for (const Features& features : singles_and_pairs())
     if (is_refused(draft_of(features))) refused.push_back(name_of(features));
-  EXPECT_THAT(refused,
-              testing::ElementsAre("wind_and_pulse", "ground_and_slide", "ground_and_swing",
-                                   "ground_and_wave", "ground_and_canopy", "ground_and_heat",
-                                   "ground_and_fumes", "ground_and_dye", "ground_and_smoke",
-                                   "ground_and_precursor", "ground_and_profile",
-                                   "pulse_and_profile", "gust_and_profile", "swing_and_profile",
-                                   "wave_and_profile", "profile_and_turbine"));
+  EXPECT_THAT(
+      refused,
+      testing::ElementsAre(
+          "wind_and_pulse", "ground_and_slide", "ground_and_swing", "ground_and_wave",
+          "ground_and_slip", "ground_and_puff", "ground_and_control", "ground_and_canopy",
+          "ground_and_heat", "ground_and_fumes", "ground_and_dye", "ground_and_smoke",
+          "ground_and_precursor", "ground_and_profile", "pulse_and_profile", "gust_and_profile",
+          "swing_and_slip", "swing_and_puff", "swing_and_control", "swing_and_profile",
+          "wave_and_slip", "wave_and_puff", "wave_and_control", "wave_and_profile", "slip_and_puff",
+          "slip_and_control", "puff_and_control", "puff_and_dye", "puff_and_smoke",
+          "puff_and_profile", "control_and_dye", "control_and_smoke", "profile_and_turbine"));
 }
 
 }  // namespace
