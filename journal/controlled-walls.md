@@ -35,11 +35,20 @@ These are the shipped cases, on 128 x 96 x 96 cells in mixed precision, once eac
 | --- | --- | --- | --- | --- |
 | Plain | 176.2 ± 0.5 | | 0.062 | -0.03% |
 | Opposition at y+ = 15 | 152.5 ± 0.3 | 25.1 ± 0.5% | 0.073 | -0.04% |
+| The same, at `cfl = 1.3` | 153.1 ± 0.6 | 24.5 ± 0.7% | 0.028 | -0.004% |
+| A wave of 0.1, downstream at 1.3 times the bulk velocity | 213.0 ± 0.5 | -46 ± 1% | 0.034 | -0.02% |
 | Slip of 3.5 plain wall units, along x | 150.6 ± 0.7 | 26.9 ± 0.8% | 0.074 | -0.02% |
 
 Under opposition, v is 0.18 plain friction velocities in the first cell, and least half way to the sensor. A plain channel kept every bit of its fields, rows and statistics, in both precisions.
 
+So the lag does not show in the drag, though v on the wall is 3 to 7% stronger at the short step. A plain job of 100 steps took 3.46 to 3.95 s of processor time, against
+3.43 to 3.94 before, in eight pairs on a busy machine. The means were 3.67 and 3.69.
+
+On thin cells at Re_tau 550, 500 steps in float were stable with a slip of 0.1 along either axis alone, and with sensors at 15 and 33 wall units. The higher sensor raised the drag, and took an eighth of the plain step.
+
 ## Wrong guesses
+
+The shipped wave was first one of 0.05 that ran upstream at twice the bulk velocity. Its step was 0.010, probably because the limit at the walls takes the wave's smooth pressure for a burst's. That is open.
 
 The reference first differed by up to 5e-3 beside a wall that blows, but only where a wall had a table in time. It bends the ghost so that diffusion delivers the table's integral,
 and then blew that bent value in. The solver blows in the table's own value. That pair is therefore not held to the reference.

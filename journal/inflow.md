@@ -131,6 +131,7 @@ This is the largest difference in u, 0.1 or ten steps after the branch.
 
 The laws' `"mean"` has the usual viscosity again. With their gradient of 0.5 it still missed by 0.24, but by 2.8e-4, 2.2e-5, 2.3e-6 and 2.6e-7 as the step was halved.
 That profile crosses 1.25 cells of a lagging grid in a step, and half that gradient still missed by 2.3e-3. The pair now has a quarter of it. The figures above this section are from before this change.
+A step with a precursor, on 192 x 96 x 64 cells, took 69, 69 and 62 ms of processor time against 66, 59 and 63 before. With a fringe over nearly all the box it took 69, 68 and 83, against 68, 75 and 79. The machine was busy.
 
 ## Left out, and open
 
