@@ -20,6 +20,7 @@ namespace {
 
 constexpr double kRepairSeconds = 2;
 constexpr double kSweepSeconds = 0.02;
+constexpr Index kSweepsForALeaf = 8;  // that has had no orders meanwhile
 // One thread makes all of a process's handshakes, and thousands at once would all be too late.
 constexpr double kStartsEachSecond = 250;
 constexpr Index kHostsInASubnet = 250;
@@ -50,16 +51,26 @@ Index worker_called(const Descriptor& socket) {
   return (host >> 8 & 0xff) * kHostsInASubnet + (host & 0xff) - 1;
 }
 
+std::optional<TreePlace> place_in(const StoredPlace& stored) {
+  if (stored.host[0] == 0) return std::nullopt;
+  return TreePlace{{stored.host.data(), stored.port}, stored.heartbeat_seconds};
+}
+
 class SimulatedWorker {
  public:
   SimulatedWorker(SharedWorld& world, Index number, std::uint16_t port,
                   const ClusterSettings& cluster, const LeaderLine::Parts& parts)
       : world_(world),
         disk_(world.disks.at(number)),
+        place_(world.places.at(number)),
         info_(info_of(number, port)),
         line_(info_, cluster, parts, std::bind_front(&SimulatedWorker::obey, this)) {}
 
-  LeaderLine& line() { return line_; }
+  void accept(const std::shared_ptr<Link>& link) {
+    is_relay_ = true;
+    line_.accept(link);
+  }
+  bool is_busy() const { return is_relay_ || has_news_; }
 
   void tend(double now) {
     line_.tend();
@@ -99,6 +110,12 @@ class SimulatedWorker {
   void obey(const Orders& orders, bool fresh) {
     if (std::exchange(era_, orders.era) != orders.era || fresh || !orders.dead.empty())
       has_news_ = true;
+    place_ = {};
+    if (const std::optional<TreePlace>& place = line_.place()) {
+      place->relay.host.copy(place_.host.data(), place_.host.size() - 1);
+      place_.port = place->relay.port;
+      place_.heartbeat_seconds = place->heartbeat_seconds;
+    }
     for (const DatasetId& id : orders.dead) disk_.remove(id);
     Repairs wanted;
     for (const Repair& repair : orders.repairs)
@@ -121,12 +138,14 @@ class SimulatedWorker {
 
   SharedWorld& world_;
   Disk& disk_;
+  StoredPlace& place_;
   WorkerInfo info_;
   LeaderLine line_;
   std::optional<SimulatedRank> rank_;
   Repairs repairs_;
   Index era_ = 0;
   bool has_news_ = false;
+  std::atomic<bool> is_relay_ = false;
 };
 
 [[noreturn]] void run(const ClusterFolder& folder, const char* shared_file, Range numbers,
@@ -139,8 +158,9 @@ class SimulatedWorker {
   const ClusterSettings cluster = folder.settings();
   std::deque<SimulatedWorker> workers;
   for (Index number = numbers.begin; number < numbers.end; ++number)
-    workers.emplace_back(world, number, port, cluster,
-                         LeaderLine::Parts{network, inbox, witness, shelf});
+    workers.emplace_back(
+        world, number, port, cluster,
+        LeaderLine::Parts{network, inbox, witness, shelf, place_in(world.places.at(number))});
 
   // The coordinators only try whether a storage port is open.
   network.accept(listen_on({"0.0.0.0", port}), [](const std::shared_ptr<Link>& link) {
@@ -150,14 +170,15 @@ class SimulatedWorker {
                         [&](Descriptor socket, TlsSession tls) {
                           SimulatedWorker& called =
                               workers.at(worker_called(socket) - numbers.begin);
-                          called.line().accept(network.adopt(std::move(socket), std::move(tls)));
+                          called.accept(network.adopt(std::move(socket), std::move(tls)));
                         });
-  for (const double began = monotonic_seconds();;) {
+  const double began = monotonic_seconds();
+  for (Index sweep = 0;; ++sweep) {
     const double now = monotonic_seconds();
     for (Index turn = 0; SimulatedWorker & worker : workers) {
       if (static_cast<double>(turn) > kStartsEachSecond * (now - began)) break;
       if (++turn % 256 == 0) inbox.run(Seconds(0));
-      worker.tend(now);
+      if (worker.is_busy() || (turn + sweep) % kSweepsForALeaf == 0) worker.tend(now);
     }
     for (const double end = monotonic_seconds() + kSweepSeconds; monotonic_seconds() < end;)
       inbox.run(Seconds(end - monotonic_seconds()));

@@ -16,7 +16,10 @@ constexpr std::size_t kMostProbes = 256;
 constexpr double kCountingSeconds = 1.25 * kHeartbeatSeconds;
 // A worker that has had no answer repeats its call ever more seldom, but within this time.
 constexpr double kLongestRepeatSeconds = 12;
+constexpr double kLongestSearchGapSeconds = 4;  // of a worker that is left to itself
 constexpr double kEchoSeconds = 3;
+// About a quarter of a small core. A follower with a full one costs the leader its quorum.
+constexpr double kSearchesEachSecond = 500;
 
 Index term_of(const std::shared_ptr<Leadership>& leadership) {
   return leadership ? leadership->term() : 0;
@@ -37,15 +40,16 @@ struct WorkerLinks::Line {
   std::shared_ptr<Link> link;
   std::shared_ptr<void> tally;  // shared by all lines that have a link, and so their count
   double opened_at = monotonic_seconds();
-  bool is_welcome = false;  // its hello named this protocol
-  // From its first heartbeat.
-  std::optional<Index> term;
+  bool is_welcome = false;    // its hello named this protocol
+  std::optional<Index> term;  // of its first heartbeat
   NodeName worker;
   Address storage;
+  std::string boot_id;
   bool replaced = false;  // by a newer link from the same worker
   Index counted_in = -1;
   double counted_at = 0;  // under the mutex
   bool has_testified = false;
+  std::atomic<double> searches_until = 0;  // unless it finds a leader, it calls again by then
 };
 
 WorkerLinks::WorkerLinks(Descriptor listener, const Site& site, const Election& election,
@@ -56,7 +60,7 @@ WorkerLinks::WorkerLinks(Descriptor listener, const Site& site, const Election& 
                   [this, tally = std::make_shared<bool>()](const std::shared_ptr<Link>& link) {
                     if (tally.use_count() > most_worker_links() || !can_spare_a_descriptor())
                       return link->close();
-                    const auto line = std::make_shared<Line>(Line{link, tally});
+                    const auto line = std::make_shared<Line>(link, tally);
                     link->start({[this, line](const Bytes& frame) { on_frame(line, frame); },
                                  [this, line](const std::string& /*why*/) { on_close(line); }});
                   });
@@ -68,6 +72,7 @@ WorkerLinks::~WorkerLinks() {
   closing_ = true;
   backlog_.detach();
   lines_.clear();
+  standby_.clear();
   linked_.clear();
   sounded_.clear();
   probes_.clear();
@@ -82,12 +87,22 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
   if (!line->is_welcome) {
     HelloAnswer answer = answer_hello(frame);
     line->is_welcome = answer.is_welcome;
-    if (line->is_welcome) count_as_linked();
+    if (line->is_welcome) {
+      count_as_linked();
+      const std::lock_guard lock(mutex_);
+      line->worker = answer.caller.name;
+      line->storage = answer.caller.storage;
+      line->boot_id = answer.caller.boot_id;
+      if (!closing_) standby_[line->worker] = line;
+    }
     line->link->send(std::move(answer.frame));
     if (!line->is_welcome) line->link->close();  // what follows its hello cannot be read
     return;
   }
   if (is_echo(frame)) return count_as_linked();
+  if (asks_who_leads(frame))
+    return line->link->send(flatten(CoordinatorReply{.backlog = leaders_backlog_,
+                                                     .leads_in = term_of(election_.leadership())}));
   const auto summary = unflatten<Summary>(frame);
   const Report* const own = summary.own_report();
   heard_now_ += std::ssize(summary.reports) - Index{own != nullptr};
@@ -100,6 +115,7 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
   // A line that has had no orders has carried only searches, which state everything. Keeping it
   // spares a new leader thousands of handshakes.
   if (leadership && line->term == 0) {
+    const std::lock_guard lock(mutex_);
     line->term.reset();
     line->opened_at = monotonic_seconds();
   }
@@ -112,7 +128,10 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
       peers_.hear_worker(search.info.name, ages);
       line->has_testified = !ages.empty();
     }
-    return line->link->send(flatten(CoordinatorReply{.backlog = leaders_backlog_}));
+    const double gap = search_gap_;
+    line->searches_until = monotonic_seconds() + gap + kLongestSearchGapSeconds;
+    return line->link->send(flatten(CoordinatorReply{
+        .backlog = leaders_backlog_, .knows_a_leader = knows_a_leader_, .search_gap = gap}));
   }
 
   RevokedTokens noted;
@@ -130,8 +149,6 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
       return line->link->send(
           flatten(reply_to_newcomer(info.name, *holder, monotonic_seconds() - line->opened_at)));
     line->term = leadership->term();
-    line->worker = info.name;
-    line->storage = info.storage;
     const std::lock_guard lock(mutex_);
     if (closing_) return;
     if (const auto older = std::exchange(lines_[line->worker], line)) {
@@ -148,13 +165,20 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
 // not show a crash. A storage port that refuses or drops a connection straight away does, if
 // no other coordinator can open it.
 void WorkerLinks::on_close(const std::shared_ptr<Line>& line) {
+  const auto leadership = election_.leadership();
+  const bool is_watched = leadership && leadership->view([&](const Leader& leader) {
+    return leader.has_process(line->worker, line->boot_id);
+  });
   const std::lock_guard lock(mutex_);
   linked_.erase(line);
   sounded_.erase(line);
-  const auto found = lines_.find(line->worker);
-  if (found == lines_.end() || found->second != line) return;
-  lines_.erase(found);
-  if (line->term == term_of(election_.leadership())) probe(line);
+  for (auto* const lines : {&lines_, &standby_})
+    if (const auto found = lines->find(line->worker);
+        found != lines->end() && found->second == line)
+      lines->erase(found);
+  if (!leadership || closing_ || line->replaced || lines_.contains(line->worker)) return;
+  if (line->term == leadership->term() || (line->term.value_or(0) == 0 && is_watched))
+    probe(line->worker, line->storage, leadership->term());
 }
 
 // A worker that died together with the last leader has no link to close.
@@ -162,23 +186,19 @@ void WorkerLinks::probe_unheard(const Leadership& leadership) {
   const Directory unheard = leadership.view(std::mem_fn(&Leader::unheard));
   const std::lock_guard lock(mutex_);
   for (const auto& [worker, storage] : unheard)
-    if (probes_.size() < kMostProbes)
-      probe(std::make_shared<Line>(
-          Line{.term = leadership.term(), .worker = worker, .storage = storage}));
+    if (probes_.size() < kMostProbes && !standby_.contains(worker))
+      probe(worker, storage, leadership.term());
 }
 
-void WorkerLinks::probe(const std::shared_ptr<Line>& line) {
+void WorkerLinks::probe(const NodeName& worker, const Address& storage, Index term) {
   const double deadline = monotonic_seconds() + kProbeSeconds;
-  const auto link = network_.connect(line->storage, Seconds(10 * kProbeSeconds));
-  link->start({[](const Bytes& /*frame*/) {},
-               [this, line, deadline](const std::string&) { on_probe_closed(*line, deadline); }});
+  const auto on_closed = [=, this](const std::string& /*why*/) {
+    if (monotonic_seconds() < deadline)
+      second_opinion_.ask(storage, std::bind_front(&WorkerLinks::on_stopped, this, worker, term));
+  };
+  const auto link = network_.connect(storage, Seconds(10 * kProbeSeconds));
+  link->start({[](const Bytes& /*frame*/) {}, on_closed});
   probes_.push_back({link, deadline});
-}
-
-void WorkerLinks::on_probe_closed(const Line& line, double deadline) {
-  if (monotonic_seconds() >= deadline) return;
-  second_opinion_.ask(line.storage,
-                      std::bind_front(&WorkerLinks::on_stopped, this, line.worker, *line.term));
 }
 
 void WorkerLinks::on_stopped(const NodeName& worker, Index term) {
@@ -193,12 +213,14 @@ void WorkerLinks::send(const NodeName& worker, Bulletin bulletin) {
   heartbeat_seconds_ = bulletin.common.heartbeat_seconds;
   const auto leadership = election_.leadership();
   std::unique_lock lock(mutex_);
-  const auto found = lines_.find(worker);
-  if (found == lines_.end() || found->second->term != bulletin.common.term) return;
+  const bool stands_by = bulletin.kind == BulletinKind::summons && !lines_.contains(worker);
+  const auto& lines = stands_by ? standby_ : lines_;
+  const auto found = lines.find(worker);
+  if (found == lines.end() || (!stands_by && found->second->term != bulletin.common.term)) return;
+  const std::shared_ptr<Link> link = found->second->link;
   // Without orders a worker tries every coordinator, this one included, and so finds any successor.
   if (!leadership || leadership->is_in_doubt(found->second->opened_at))
-    return found->second->link->send(flatten(CoordinatorReply{.backlog = leaders_backlog_}));
-  const std::shared_ptr<Link> link = found->second->link;
+    return link->send(flatten(CoordinatorReply{.backlog = leaders_backlog_}));
   lock.unlock();
   if (link->backlog() > kLargestBacklog) return link->close();
   bulletin.common.ages = peers_.ages();
@@ -219,6 +241,21 @@ Index WorkerLinks::waiting() {
 Index WorkerLinks::linked() {
   const std::lock_guard lock(mutex_);
   return std::ssize(linked_);
+}
+
+void WorkerLinks::pace_searches() {
+  const double now = monotonic_seconds();
+  const std::lock_guard lock(mutex_);
+  const Index searchers = std::ranges::count_if(
+      standby_, [&](const auto& entry) { return entry.second->searches_until > now; });
+  search_gap_ = static_cast<double>(searchers) / kSearchesEachSecond;
+}
+
+void WorkerLinks::call_searchers(Index term) {
+  const double now = monotonic_seconds();
+  for (const auto& [worker, line] : standby_)
+    if (line->searches_until > now && !lines_.contains(worker))
+      line->link->send(flatten(CoordinatorReply{.leads_in = term}));
 }
 
 // An idle link outlasts a power cut or a partition by minutes. So a coordinator tries its links
@@ -245,12 +282,15 @@ void WorkerLinks::poll() {
   if (period_.exchange(period) != period) {
     const Index heard = std::lround(weight * static_cast<double>(heard_now_.exchange(0)));
     heard_before_ = leadership && peers_.own().listening ? std::max(heard, waiting()) : heard;
+    pace_searches();
   }
   backlog_.measure();
   if (leadership) leadership->set_backlog(backlog());
   double longest = leadership ? backlog() : 0;
   for (const auto& [name, other] : peers_.answering())
     if (other.leading) longest = std::max(longest, other.backlog);
+  knows_a_leader_ =
+      peers_.count([](const Greeting& other) { return other.leading && !other.loading; }) > 0;
   leaders_backlog_ = longest;
   const Index term = term_of(leadership);
   if (leadership && term == term_ && roll_call_at_ && monotonic_seconds() >= *roll_call_at_) {
@@ -262,6 +302,7 @@ void WorkerLinks::poll() {
     probes_.front().link->close();
   if (std::exchange(term_, term) == term) return;
   roll_call_at_ = monotonic_seconds() + kRollCallSeconds;
+  if (leadership) call_searchers(term);
   for (const auto& [worker, line] : lines_)
     if (line->term != term_of(election_.leadership())) line->link->close();
 }

@@ -35,17 +35,19 @@ class WorkerLinks {
   void on_frame(const std::shared_ptr<Line>& line, const Bytes& frame);
   void on_close(const std::shared_ptr<Line>& line);
   Index waiting();
+  void pace_searches();
   void sound_links();
   void probe_unheard(const Leadership& leadership);
-  // With the mutex held.
-  void probe(const std::shared_ptr<Line>& line);
-  void on_probe_closed(const Line& line, double deadline);
+  // These two with the mutex held.
+  void call_searchers(Index term);
+  void probe(const NodeName& worker, const Address& storage, Index term);
   void on_stopped(const NodeName& worker, Index term);
 
   const Election& election_;
   Peers& peers_;
   std::mutex mutex_;
-  std::map<NodeName, std::shared_ptr<Line>> lines_;  // each worker's newest
+  std::map<NodeName, std::shared_ptr<Line>> lines_;    // each worker's newest with a heartbeat
+  std::map<NodeName, std::shared_ptr<Line>> standby_;  // and its newest of all
   std::set<std::shared_ptr<Line>> linked_;
   std::set<std::shared_ptr<Line>> sounded_;  // those of them whose echo is awaited
   double sounded_at_ = 0;
@@ -59,6 +61,8 @@ class WorkerLinks {
   std::atomic<double> heartbeat_seconds_ = kHeartbeatSeconds;  // as it last asked, if it leads
   SecondOpinion second_opinion_;
   std::atomic<double> leaders_backlog_ = 0;
+  std::atomic<bool> knows_a_leader_ = false;
+  std::atomic<double> search_gap_ = 0;
   BacklogGauge backlog_;
   Network network_;
 };

@@ -3,17 +3,22 @@
 namespace millrace::inline worker {
 namespace {
 
-// These bound the packets that a parent gets. Each level of the tree adds as much delay.
+// These bound the packets that a parent gets. Each level of the tree adds as much delay. The
+// leader of a large cluster has less time to spare, so at the top they grow with the period.
 constexpr double kGatherSeconds = 0.15;
 constexpr double kUrgentGapSeconds = 0.02;
 
 }  // namespace
 
 void Relay::say(const NodeName& child, BulletinKind kind, Index session) {
-  bulletins_.emplace_back(child, Bulletin{kind, session, common_});
+  bulletins_.emplace_back(
+      child,
+      Bulletin{.kind = kind, .session = session, .common = common_, .relays_above = relays_above_});
 }
 
 void Relay::on_summary(double now, Summary summary) {
+  if (summary.leader != common_.leader())
+    return say(summary.sender, BulletinKind::restart, summary.session);
   Child& child = children_[summary.sender];
   const Feed::Hearing hearing = child.feed.hear(now, summary);
   if (hearing == Feed::Hearing::stale) return;
@@ -22,11 +27,13 @@ void Relay::on_summary(double now, Summary summary) {
   if (hearing == Feed::Hearing::begun) child.passed.clear();
   if (!child.is_owed_an_answer()) child.quiet_since = now;
   child.waiting = summary.number;
+  const double stretch = is_at_the_top_ ? common_.heartbeat_seconds / kHeartbeatSeconds : 1;
   for (Report& report : summary.reports) {
     Route& route = routes_[report.worker];
     if (report.process != route.process || report.number > route.number)
       route = {summary.sender, report.process, report.number};
-    due_ = std::min(due_, report.is_urgent ? passed_at_ + kUrgentGapSeconds : now + kGatherSeconds);
+    due_ = std::min(due_, report.is_urgent ? passed_at_ + stretch * kUrgentGapSeconds
+                                           : now + stretch * kGatherSeconds);
     reports_.push_back(std::move(report));
   }
 }
@@ -37,6 +44,11 @@ void Relay::restart() {
   routes_.clear();
   reports_.clear();
   due_ = std::numeric_limits<double>::infinity();
+}
+
+void Relay::follow(const Common& common) {
+  common_ = common;
+  restart();
 }
 
 void Relay::pass_up(double now, Summary& summary) {
