@@ -42,7 +42,22 @@ Smaller changes: the top gathers reports for four times as long in the largest c
 
 ## Measured
 
-RESULTS
+One run of each, on three cores that also ran all 10,400 simulated workers, on a machine whose load was twice its cores. The workers were short of time throughout, so the seconds are upper bounds.
+These are from shortly before the last two mends under *Wrong guesses*, and with the milder toll.
+
+| Event | Seconds, before | After | The leader's packets, before | After | Its core, before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| The leader's process ends: until a row is stored | 40 | 3.5 | 223,000 | 1,800 | 42 | 2.1 |
+| The 20 s after that | | | 34,000 | 9,500 | 10.0 | 5.6 |
+| Its machine vanishes | Not run | 4.2 | | 6,400 | | 3.2 |
+| A save, with the 3 s after it | 5.6, 5.9 | 5.4, 4.8 | 10,000 | 5,800 | 4.3, 4.6 | 3.1, 3.2 |
+| All join for the first time | 46 | 30, 38, 51 | 261,000 | 188,000 to 250,000 | 48 | 40 to 50 |
+| A cold start: answers; a new attempt; steps | Not run | 7.5; 18; 55 | | 170,000 | | 55 |
+
+The cold start misses its 30 s. After the attempt began, the workers needed 90 processor seconds of three shared cores, and the leader made 8,100 handshakes for links that were then spread over only 90 s. Those now wait 45 s.
+That run never regained its protection, for its tree then fell apart as described below. A later run collapsed likewise before it reached its cold start.
+
+A loss costs the leader 3 to 4 s of its core, or 5 to 7% at one a minute. But stepping takes 28% under the toll, and each save about 2 s more, so the sum is well over a fifth.
 
 ## Wrong guesses
 
