@@ -55,8 +55,8 @@ class Toll:
     def set_cut_off(self, is_cut_off: bool) -> None:
         chains = "".join(f"chain {hook} {{ type filter hook {hook} priority 0; policy drop; }}\n"
                          for hook in ("input", "output") if is_cut_off)
-        subprocess.run(["nsenter", f"--net=/run/netns/{self.namespace}", "nft", "-f", "-"], text=True,
-                       input=f"flush ruleset\ntable ip cut {{\n{chains}}}\n", check=True)
+        subprocess.run(["nsenter", f"--net=/run/netns/{self.namespace}", "nft", "-f", "-"],
+                       text=True, input=f"flush ruleset\ntable ip cut {{\n{chains}}}\n", check=True)
 
     def collect(self) -> None:
         os.nice(-10)

@@ -49,7 +49,7 @@ struct WorkerLinks::Line {
   Index counted_in = -1;
   double counted_at = 0;  // under the mutex
   bool has_testified = false;
-  std::atomic<double> searches_until = 0;  // unless it finds a leader, it calls again by then
+  double searches_until = 0;  // under the mutex; without a leader, it calls again by then
 };
 
 WorkerLinks::WorkerLinks(Descriptor listener, const Site& site, const Election& election,
@@ -60,7 +60,7 @@ WorkerLinks::WorkerLinks(Descriptor listener, const Site& site, const Election& 
                   [this, tally = std::make_shared<bool>()](const std::shared_ptr<Link>& link) {
                     if (tally.use_count() > most_worker_links() || !can_spare_a_descriptor())
                       return link->close();
-                    const auto line = std::make_shared<Line>(link, tally);
+                    const auto line = std::make_shared<Line>(Line{link, tally});
                     link->start({[this, line](const Bytes& frame) { on_frame(line, frame); },
                                  [this, line](const std::string& /*why*/) { on_close(line); }});
                   });
@@ -129,6 +129,7 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
       line->has_testified = !ages.empty();
     }
     const double gap = search_gap_;
+    const std::lock_guard lock(mutex_);
     line->searches_until = monotonic_seconds() + gap + kLongestSearchGapSeconds;
     return line->link->send(flatten(CoordinatorReply{
         .backlog = leaders_backlog_, .knows_a_leader = knows_a_leader_, .search_gap = gap}));
