@@ -63,7 +63,19 @@ since its predecessor still had a line to that seat. It cost only a takeover tha
 
 Only rank 0 and the ranks that move now tell the leader of a takeover. Before, every worker sent three heartbeats for each.
 
-FIGURES
+`slow_machines.py processor` holds one of three workers to a third of its core, with 177 MB of state in double precision and links of 800 Mbit/s. These are three runs of each build, in turn, on a very busy machine:
+
+| Seconds | Before | Now |
+| --- | --- | --- |
+| The pause | 1.9, 2.1, 2.0 | 1.19, 1.26, 1.26 |
+| Of that, the slow machine codes and seals its state | | 1.03, 1.05, 1.07 |
+| Of that, waiting for the successor | 1.7 in the first | 0.00 |
+| Lost by the steps that were taken meanwhile | | 0.32, 0.23, 0.18 |
+
+**So the aim of a second is missed there,** and the gain is a quarter once the slower steps count. What is left is the slow machine's own work, 0.35 s of a whole core. A sound worker with 3 million points in mixed precision
+paused for 0.20 s, once. What shadowing removes is the network's tail, which one machine does not have: **it has not yet been timed on separate machines.** The successor's peak of memory rose by 30 MB, where stepping takes 210.
+
+The next gain would be to take the state from a save's fragments, so that the slow machine does nothing. That needs the peers to keep their messages since that save.
 
 ## Knowing a spare's speed
 

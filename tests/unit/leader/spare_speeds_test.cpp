@@ -13,7 +13,7 @@ JobId submit_large(World& world, Index workers) {
   Case settings = small_case(workers, 1'000'000, 200);
   settings.grid = {6, 3, 512, 512, tanh_faces(128, 0)};
   world.machines.seconds_per_cell = 0.25 * static_cast<double>(workers) / settings.grid.points();
-  const JobId job = world.submit(settings);
+  JobId job = world.submit(settings);
   world.run_until(job, "running", 10);
   world.run_for(2);
   return job;

@@ -52,6 +52,19 @@ TEST(Takeovers, OneThatIsCalledOffLeavesNoTrace) {
   }
 }
 
+TEST(Takeovers, ASuccessorThatTheRanksHaveLostIsPassedOver) {
+  Timed run(8, 2);
+  Solver& first = run.world.machine(0).solvers.front();
+  first.machine->protect_seconds = 25;  // the takeover waits for this save
+  run.world.run_until([&] { return !first.report.notices.empty(); }, 60);
+  run.world.ask("drain", "w0003");
+  run.world.run_until([&] { return first.duty.directive.takeover.has_value(); }, 5);
+  first.report.status.called_off = {1, Rank(3)};
+  run.world.run_until([&] { return run.changes() > 0; }, 60);
+  EXPECT_EQ(run.status()["nodes"][3], "w0009");
+  EXPECT_EQ(run.status()["attempt"], 1);
+}
+
 TEST(Takeovers, ASuccessorThatTheLeaderHasGivenUpNeverKeepsTheRank) {
   Timed run(8, 2);
   run.world.machines.handover_seconds = 2;

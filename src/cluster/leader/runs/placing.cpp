@@ -1,7 +1,6 @@
 #include "cluster/leader/runs/placing.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 #include "cluster/leader/crews/staffing.hpp"
 #include "cluster/leader/machines/health.hpp"
@@ -163,7 +162,8 @@ void place_ranks(Cluster& cluster, Job& job, std::span<Worker* const> idle, Room
   const bool only_catches_up = job.life().stop() != Stop::none;
   const Workers spares = spares_among(cluster, job, idle, room);
   if (const Index ranks = attempt.layout.ranks(); ranks >= kFewestWithSpares)
-    for (Worker* const spare : spares | std::views::take(ranks / kRanksForEachTimedSpare))
+    for (Worker* const spare :
+         std::span(spares).first(std::min(std::ssize(spares), ranks / kRanksForEachTimedSpare)))
       spare->timed_until = cluster.now + kStandbySeconds;
   const Past past = past_of(cluster, job);
   const Members members = members_of(cluster, job, past);
