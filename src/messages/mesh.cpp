@@ -1,6 +1,7 @@
 #include "messages/mesh.hpp"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/clock.hpp"
 #include "base/wrong_bits.hpp"
@@ -10,6 +11,8 @@ namespace millrace::inline messages {
 namespace {
 
 constexpr Index kRanksPerTag = Index{1} << 32;
+// A shorter wait is mostly the network's own delay, for which even the slowest rank waits.
+constexpr std::chrono::milliseconds kWaitBeforeIdleWork{1};
 
 }  // namespace
 
@@ -63,13 +66,27 @@ Index Mesh::wait_any(std::span<const Expected> expected) {
   lock.lock();
   ++waits_;
   for (const Expected& one : expected) stream(one.from, one.tag).awaited_in = waits_;
-  changed_.wait(lock, [&] { return (ready = first_ready(expected)).has_value(); });
+  const auto has_come = [&] { return (ready = first_ready(expected)).has_value(); };
+  if (idle_work_ != nullptr && !changed_.wait_for(lock, kWaitBeforeIdleWork, has_come))
+    while (do_idle_work(lock) && !has_come()) continue;
+  changed_.wait(lock, has_come);
   ++waits_;
   note({MeshEvent::Kind::wait_ended, expected[*ready].from, expected[*ready].tag});
   const double waited = monotonic_seconds() - began;
   seconds_waiting_ += waited;
   if (waited_) waited_(waited);
   return *ready;
+}
+
+// On a shared core, the thread that carries the messages goes first, and so do other ranks.
+bool Mesh::do_idle_work(std::unique_lock<std::mutex>& lock) {
+  lock.unlock();
+  const double began = monotonic_seconds();
+  const bool has_more = idle_work_->do_some();
+  seconds_of_idle_work_ += monotonic_seconds() - began;
+  std::this_thread::yield();
+  lock.lock();
+  return has_more;
 }
 
 Message Mesh::receive(Rank from, Tag tag) {

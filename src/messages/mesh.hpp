@@ -65,6 +65,14 @@ struct MeshEvent {
   Index bytes = 0;
 };
 
+// What a rank may do in place of waiting. No result may depend on whether it is done.
+class IdleWork {
+ public:
+  virtual ~IdleWork() = default;
+  // Does a tenth of a millisecond's worth, or returns false if there is no more for now.
+  virtual bool do_some() = 0;
+};
+
 // Sends never wait, and bytes move in the background. Messages with one sender, receiver and tag
 // arrive in order. A rank may send to itself and to Layout::reachable. Once the pool has warmed
 // up nothing is allocated. Waiting and receiving throw WrongBits if a message has changed while it
@@ -115,6 +123,10 @@ class Mesh {
   virtual Packets packets() { return {}; }
   double seconds_waiting() const { return seconds_waiting_; }
 
+  // Long waits do this work until their message comes. It may be null.
+  void while_waiting(IdleWork* work) { idle_work_ = work; }
+  double seconds_of_idle_work() const { return seconds_of_idle_work_; }  // among those waiting
+
   // How long, since the last call, this machine's own link to the network held up its messages.
   virtual double take_seconds_sending() { return 0; }
 
@@ -143,6 +155,7 @@ class Mesh {
   };
   Stream& stream(Rank from, Tag tag);
   std::optional<Index> first_ready(std::span<const Expected> expected);
+  bool do_idle_work(std::unique_lock<std::mutex>& lock);
   void run(const Handler& handler, Rank from, Tag tag, Message message);
   void break_with(std::exception_ptr error);
   void note(const MeshEvent& event) const {
@@ -158,6 +171,8 @@ class Mesh {
   std::atomic<Index> bytes_sent_{0};
   std::atomic<Index> messages_sent_{0};
   double seconds_waiting_ = 0;
+  IdleWork* idle_work_ = nullptr;
+  double seconds_of_idle_work_ = 0;
 
   std::mutex mutex_;
   std::condition_variable changed_;

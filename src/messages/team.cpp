@@ -63,4 +63,13 @@ void run_in_process(const Layout& layout, int threads_per_rank,
   if (first_failure) std::rethrow_exception(first_failure);
 }
 
+void run_alone(const Layout& layout, const std::function<void(Team&)>& body) {
+  std::deque<MemoryMesh> meshes;
+  MemoryMesh& mesh = meshes.emplace_back(layout, Rank(0), std::make_shared<MessagePool>(), meshes);
+  ThreadPool threads(1);
+  Profile profile;
+  Team team{layout, mesh, threads, profile};
+  body(team);
+}
+
 }  // namespace millrace::inline messages

@@ -16,6 +16,7 @@ struct Team {
   ThreadPool& threads;
   Profile& profile;
   Routing routing = Routing::automatic;
+  bool repeats_all = false;  // for tests: every strip of every sweep is made twice
 
   Rank rank() const { return mesh.rank(); }
   Index x_place() const { return layout.x_place(rank()); }
@@ -26,5 +27,7 @@ struct Team {
 // mesh in memory. If one throws, the others are aborted and its exception is thrown from here.
 void run_in_process(const Layout& layout, int threads_per_rank,
                     const std::function<void(Team&)>& body, Routing routing = Routing::automatic);
+// Likewise for a layout of one rank, on the caller's thread.
+void run_alone(const Layout& layout, const std::function<void(Team&)>& body);
 
 }  // namespace millrace::inline messages

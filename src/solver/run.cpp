@@ -103,6 +103,7 @@ Run::Signal Run::step(Signal sent) {
   const auto received =
       static_cast<Signal>(observers_.step_and_observe(simulation_, static_cast<int>(sent)));
   verify_constants();
+  answer_check_.after_step(simulation_.flow().step);
   meter_->end_step();
   return received;
 }
@@ -167,6 +168,7 @@ void Run::verify_everything() {
   verify_constants();
   simulation_.verify();
   observers_.verify();
+  answer_check_.verify();
 }
 
 // Returns once every row that has been made may be released.

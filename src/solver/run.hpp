@@ -4,6 +4,7 @@
 #include "analysis/observers.hpp"
 #include "messages/broadcast.hpp"
 #include "messages/tcp_mesh.hpp"
+#include "solver/answer_check.hpp"
 #include "solver/handover.hpp"
 #include "solver/save_schedule.hpp"
 #include "solver/step_meter.hpp"
@@ -75,6 +76,7 @@ class Run {
   const Case& settings_;
   Team& team_;
   WorkerLine& worker_;
+  AnswerCheck answer_check_{launch_, team_};
   HandoverTags handover_tags_{team_.mesh};
   Simulation simulation_;
   Observers observers_;

@@ -24,6 +24,7 @@ StepMeter::StepMeter(Team& team)
 void StepMeter::begin_step() {
   began_ = monotonic_seconds();
   waiting_before_ = mesh_.seconds_waiting();
+  idle_work_before_ = mesh_.seconds_of_idle_work();
 }
 
 void StepMeter::end_step() {
@@ -31,6 +32,7 @@ void StepMeter::end_step() {
   ++window_.steps;
   window_.seconds += duration;
   window_.waiting += mesh_.seconds_waiting() - waiting_before_;
+  window_.idle_work += mesh_.seconds_of_idle_work() - idle_work_before_;
   if (durations_.size() < kMostDurations) durations_.push_back(duration);
 }
 
@@ -42,8 +44,9 @@ void StepMeter::report(SolverStatus& status) {
   const auto steps = static_cast<double>(window_.steps);
   // While the solver waits, its core may be moving its messages, or be taken by the host.
   const std::optional<double> idle = idle_seconds_of_sole_core();
-  const double spare =
-      idle && idle_before_ ? std::min(window_.waiting, *idle - *idle_before_) : window_.waiting;
+  const double spare = idle && idle_before_
+                           ? std::min(window_.waiting, *idle - *idle_before_ + window_.idle_work)
+                           : window_.waiting;
   status.busy_seconds_per_step = (window_.seconds - spare) / steps;
   status.phases = {phases_.per_step(steps)};
   if (!full) return;

@@ -24,6 +24,7 @@ class StepMeter {
     Index steps = 0;
     double seconds = 0;
     double waiting = 0;
+    double idle_work = 0;  // among that
   };
 
   Mesh& mesh_;
@@ -31,6 +32,7 @@ class StepMeter {
   std::optional<double> idle_before_;  // the window
   double began_ = 0;
   double waiting_before_ = 0;
+  double idle_work_before_ = 0;
   Window window_;
   std::vector<double> durations_;  // of the window's first steps
   bool had_full_window_ = false;

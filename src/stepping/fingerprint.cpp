@@ -31,18 +31,23 @@ std::uint64_t hash_of_cells(const BasicView<Real>& field, std::uint64_t hash) {
 }
 
 // Every rank's cells reach rank 0's rows, by way of the pressure and the sums.
-std::uint64_t hash_of_run(const Case& settings, const Layout& layout, std::uint64_t hash) {
-  run_in_process(layout, 1, [&](Team& team) {
-    Simulation simulation(settings, team);
-    simulation.start();
-    for (int step = 0; step < 2; ++step) simulation.advance();
-    simulation.settle();
-    if (team.rank() != Rank(0)) return;
-    while (const std::optional<Row> row = simulation.take_row()) hash ^= row->hash();
-    std::visit([&](const auto& p) { hash = hash_of_cells(p, hash); },
-               simulation.flow().p.fluctuation);
-  });
-  return hash;
+void add_run(const Case& settings, Team& team, std::uint64_t& hash) {
+  Simulation simulation(settings, team);
+  simulation.start();
+  for (int step = 0; step < 2; ++step) simulation.advance();
+  simulation.settle();
+  if (team.rank() != Rank(0)) return;
+  while (const std::optional<Row> row = simulation.take_row()) hash ^= row->hash();
+  std::visit([&](const auto& p) { hash = hash_of_cells(p, hash); },
+             simulation.flow().p.fluctuation);
+}
+
+Case with_forces(Case settings) {
+  settings.flow.rotation = {0.1, 0.2, 0.3};
+  settings.walls.oscillation = {0.2, 3};
+  settings.canopy = {0.5, 1};
+  settings.scalars = {{"heat", 0.7, {0.0, 1.0}, {}, 0, 0.5}};
+  return settings;
 }
 
 }  // namespace
@@ -59,11 +64,7 @@ std::vector<FingerprintRun> fingerprint_runs() {
   add(plain, 3, 2, PressureMethod::transpose2);
   add(plain, 3, 2);
 
-  Case forced = plain;
-  forced.flow.rotation = {0.1, 0.2, 0.3};
-  forced.walls.oscillation = {0.2, 3};
-  forced.canopy = {0.5, 1};
-  forced.scalars = {{"heat", 0.7, {0.0, 1.0}, {}, 0, 0.5}};
+  Case forced = with_forces(plain);
   add(forced, 1, 1);
   forced.solver.precision = Precision::mixed;
   add(forced, 3, 2);
@@ -82,9 +83,21 @@ std::vector<FingerprintRun> fingerprint_runs() {
 
 std::string arithmetic_fingerprint() {
   std::uint64_t hash = 0;
-  for (const auto& [settings, layout] : fingerprint_runs())
-    hash = hash_of_run(settings, layout, hash);
+  for (const FingerprintRun& run : fingerprint_runs())
+    run_in_process(run.layout, 1, [&](Team& team) { add_run(run.settings, team, hash); });
   return fmt::format("{:016x}", hash);
+}
+
+std::uint64_t known_answer() {
+  Case settings = with_forces(tiny_case());
+  const Layout layout =
+      Layout::even(settings.grid, 1, 1, PressureMethod::surface, Scheme::rk3_one_solve);
+  std::uint64_t hash = 0;
+  for (const Precision precision : {Precision::full, Precision::mixed}) {
+    settings.solver.precision = precision;
+    run_alone(layout, [&](Team& team) { add_run(settings, team, hash); });
+  }
+  return hash;
 }
 
 }  // namespace millrace::inline stepping

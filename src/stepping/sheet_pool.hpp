@@ -22,7 +22,7 @@ class SheetPool {
     free_.reserve(sheets);
   }
 
-  // While none is taken. The sheets will hold that patch's whole rows.
+  // It takes them all back. The sheets will hold that patch's whole rows.
   void shape_sheets(Patch patch) {
     space_ = space_for(patch.whole_rows().size());
     origin_ = kVectorValues<Real> - patch.whole_rows().begin;
@@ -77,7 +77,10 @@ class SheetQueue {
   SheetQueue(SheetPool<Real>& pool, Ledger<Real>& ledger, Index ny)
       : pool_(pool), ledger_(ledger), sheets_(ny + 2), pinned_(ny + 2) {}
 
+  // The last use may have been left unfinished.
   void begin(const Use& use) {
+    std::ranges::fill(sheets_, nullptr);
+    std::ranges::fill(pinned_, 0);
     use_ = use;
     unreleased_ = use.planes.begin;
   }

@@ -24,6 +24,7 @@ Stepper<Real>::Stepper(const Block& block, const Case& settings, const Band& ban
       corrected_(block.grid.ny()) {
   for (int thread = 0; thread < block.team.threads.size(); ++thread)
     sweeps_.emplace_back(tables_, tiling_, depth, check_, thread);
+  repeater_.emplace(block.team, tiling_, tables_, sweeps_.front(), check_);
 }
 
 template <class Real>
@@ -105,13 +106,14 @@ const SweepTotals& Stepper<Real>::predict(SweepPlan plan, const SplitFields<Real
   tables_.prepare(plan, older.means, now.means, block_.team.threads);
   now.means.verify();
   older.means.verify();
-  delivered_ = run({now.fluctuations,
-                    older.fluctuations,
-                    p,
-                    p_before,
-                    {velocity, phi, 1 / projection.step, kExplicitCflInY / dt, kShareOfVInLag,
-                     kMostExplicitCfl / dt},
-                    next_->fluctuations});
+  const SweepFields<Real> fields{now.fluctuations,
+                                 older.fluctuations,
+                                 p,
+                                 p_before,
+                                 {velocity, phi, 1 / projection.step, kExplicitCflInY / dt,
+                                  kShareOfVInLag, kMostExplicitCfl / dt},
+                                 next_->fluctuations};
+  const DeliveredBits<Real> swept = delivered_ = run(fields);
   amendment_ = projection.amendment;
   if (amendment_ != nullptr)
     amendment_->amend({next_->fluctuations,
@@ -128,11 +130,16 @@ const SweepTotals& Stepper<Real>::predict(SweepPlan plan, const SplitFields<Real
   const double corner = guess.newer * *p.first + guess.older * *p_before.first;
   totals_.start(tables_, signal,
                 amendment_ != nullptr && amendment_->keeps_constant() ? 0 : corner);
-  {
+  const auto solve = [&] {
     const Profile::Phase phase(block_.team.profile, "pressure");
     of_phi_ = solver_->solve(delivered_.divergence);
-  }
-  predicted_ = &totals_.finish(tables_);
+    predicted_ = &totals_.finish(tables_);
+    return std::isfinite(predicted_->peaks.speed);
+  };
+  if (delivered_ == swept)
+    repeater_->repeat_during(fields, solve);
+  else
+    solve();
   tables_.verify();
   pressure_ = p;
   correction_ = {velocity, phi, projection.step, p, p_before, guess, -predicted_->corner_pressure};
@@ -198,6 +205,7 @@ double Stepper<Real>::correct() {
   if (!rims_hold) of_newer.reject();
   tables_.verify();
   check_correction(of_old_pressure);
+  repeater_->verify();  // last, since a flip in memory would also show there
   return added / correction_.step;
 }
 

@@ -8,7 +8,7 @@
 #include "stepping/amendment.hpp"
 #include "stepping/halo.hpp"
 #include "stepping/split_fields.hpp"
-#include "stepping/tile_sweep.hpp"
+#include "stepping/strip_repeater.hpp"
 #include "stepping/totals.hpp"
 #include "stepping/wall_layers.hpp"
 
@@ -109,7 +109,8 @@ class Stepper {
   SweepTables tables_;
   RestingSums<Real> sums_;
   SweepCheck<Real> check_;
-  std::deque<TileSweep<Real>> sweeps_;  // for each thread
+  std::deque<TileSweep<Real>> sweeps_;           // for each thread
+  std::optional<StripRepeater<Real>> repeater_;  // it is there once those are
   std::unique_ptr<PressureSolver<Real>> solver_;
   Totals totals_;
   Halo<Real> halo_;

@@ -27,6 +27,7 @@ class SweepCheck {
   void after_delivery(DeliveredBits<Real> bits, int thread) {
     tallies_[thread].delivered.add(bits);
   }
+  DeliveredBits<Real> delivered_by(int thread) const { return tallies_[thread].delivered; }
   void found_wrong_sheet(int thread) { tallies_[thread].has_wrong_sheet = true; }
 
   // Throws WrongBits, unless every input was as it should be.

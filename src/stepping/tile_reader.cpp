@@ -36,7 +36,9 @@ void TileReader<Real>::add_input(const BasicView<Real>& array, SheetQueue<Real>&
   input.first = &array(0, tile.z.begin, tile.x.begin);
   input.level = &level;
   input.slot = slot;
-  const Box read = input.sums->read_by(tile);
+  // A strip has the number of the tile that it is a part of.
+  const Box read = input.sums->read_by(tile).intersect(
+      {{-1, sheets_.ny + 1}, with_margins(tile.z), with_margins(tile.x)});
   Frame<Real>& frame = input.frame;
   frame.own = {{}, own.rows, own.cells};
   frame.whole = {{},

@@ -50,6 +50,7 @@ template <class Real>
 void TileSheets<Real>::begin_tile(const SweepFields<Real>& of_sweep, const Tile& given) {
   fields = &of_sweep;
   tile = given;
+  ledger = {};
   own = {{0, tile.z.size()},
          {0, tile.x.size()},
          round_up(with_margins(tile.x).size(), chunk_values<Real>())};

@@ -22,6 +22,11 @@ class TileSweep {
 
   void run(const SweepFields<Real>& fields, const Tile& tile);
 
+  // The same a little at a time, and it need not be finished. `fields` must last until then.
+  void begin(const SweepFields<Real>& fields, const Tile& tile);
+  void advance();
+  Index planes_delivered() const { return levels_[sheets_.stages()].used; }
+
  private:
   // Of a level.
   struct Progress {

@@ -8,6 +8,9 @@
 
 namespace millrace::inline stepping {
 
+// The most rows in a strip, which is a part of a tile that is made again: see strip_repeater.hpp.
+inline constexpr Index kMostRowsOfStrip = 16;
+
 struct Tile {
   Range z, x;
   Index first_group = 0;  // among the groups of rows of one of the block's planes
@@ -29,21 +32,24 @@ struct Tiling {
   Index largest_sheet = 0;  // the most values that a tile has in a slot
 };
 
-// A T for each group of rows in each plane of a block.
+// A T for each group of rows in each plane of a block. After a plane's groups come those of a
+// strip, which count for nothing.
 template <class T>
 class GroupSums {
  public:
-  GroupSums(const Tiling& tiling, Index ny) : groups_(tiling.groups), values_(groups_ * ny) {}
+  GroupSums(const Tiling& tiling, Index ny) : groups_(tiling.groups), values_(stride() * ny) {}
 
-  T* of(const Tile& tile, Index j) { return &values_[j * groups_ + tile.first_group]; }
+  T* of(const Tile& tile, Index j) { return &values_[j * stride() + tile.first_group]; }
 
   T total(Index j) const {
     T sum;
-    for (Index group = 0; group < groups_; ++group) sum.add(values_[j * groups_ + group]);
+    for (Index group = 0; group < groups_; ++group) sum.add(values_[j * stride() + group]);
     return sum;
   }
 
  private:
+  Index stride() const { return groups_ + kMostRowsOfStrip / kRowsInGroup; }
+
   Index groups_;
   std::vector<T> values_;
 };

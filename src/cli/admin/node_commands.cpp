@@ -83,7 +83,11 @@ void worker(const NodeOptions& options) {
                            (options.host.empty() || given >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET);
   return_freed_blocks();
   std::string fingerprint;
-  run_in_small_pages([&] { fingerprint = arithmetic_fingerprint(); });
+  std::uint64_t answer = 0;
+  run_in_small_pages([&] {
+    answer = known_answer();
+    fingerprint = arithmetic_fingerprint();
+  });
   run_worker({.cluster = cluster,
               .name = options.name.empty() ? host_name() : options.name,
               .rack = options.rack,
@@ -93,6 +97,7 @@ void worker(const NodeOptions& options) {
               .port = static_cast<std::uint16_t>(options.port),
               .threads = static_cast<int>(options.threads),
               .fingerprint = fingerprint,
+              .known_answer = answer,
               .is_ephemeral = options.is_ephemeral});
 }
 

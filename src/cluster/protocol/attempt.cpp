@@ -30,7 +30,7 @@ MILLRACE_JSON(SolverStatus, phase, reason, suspect, by_damage, alarm, step, seco
               busy_seconds_per_step, send_seconds_per_step, save_error, save_error_step, damage,
               is_ready, first_step, phases, takeover, called_off, pause, awaits_save, timed_save)
 MILLRACE_JSON(SolverLaunch, assignment, node, storage_folder, key, threads, mesh, is_rehearsal,
-              awaits_fetch)
+              awaits_fetch, known_answer)
 
 // A row's own JSON is what users see, and has no seal.
 void to_json(Json& json, const SolverUpdate& value) {

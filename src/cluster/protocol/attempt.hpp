@@ -232,6 +232,8 @@ struct SolverLaunch {
   bool is_rehearsal = false;  // it only gets ready, for a launch as any rank
   // Its worker is still fetching a shard of its save. It reads nothing until a frame `fetched`.
   bool awaits_fetch = false;
+  // As its worker found it, beside the fingerprint that the leader compares with other workers'.
+  std::optional<std::uint64_t> known_answer;
 };
 
 MILLRACE_HAS_JSON(AttemptId);

@@ -88,7 +88,12 @@ class Worker {
               [this](Descriptor socket, TlsSession tls) {
                 line_.accept(network_.adopt(std::move(socket), std::move(tls)));
               }),
-        ranks_({{}, info_.name, storage_, key_, options.threads, info_.mesh},
+        ranks_({.node = info_.name,
+                .storage_folder = storage_,
+                .key = key_,
+                .threads = options.threads,
+                .mesh = info_.mesh,
+                .known_answer = options.known_answer},
                {inbox_, network_, keeper_, port_, has_news_}) {
     info_.is_ephemeral = options.is_ephemeral;
     info_.surroundings = surroundings_of(storage_);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "cluster/protocol/cluster_settings.hpp"
@@ -18,6 +19,7 @@ struct WorkerOptions {
   std::uint16_t port = 0;  // for storage; solvers take the next. 0 takes free ones
   int threads = 1;
   std::string fingerprint;
+  std::optional<std::uint64_t> known_answer;
   bool is_ephemeral = false;  // it loses its disk when it stops
 };
 

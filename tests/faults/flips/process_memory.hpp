@@ -92,6 +92,16 @@ inline void flip_bit(pid_t process, std::uint64_t address, int bit) {
   memory.write_at(static_cast<Index>(address), byte);
 }
 
+// The lines that a command of the shell prints.
+inline std::vector<std::string> output_of(const std::string& command) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> output(::popen(command.c_str(), "r"), ::pclose);
+  if (!output) fail_errno("cannot run a shell");
+  std::vector<std::string> lines;
+  for (std::array<char, 4096> text{}; std::fgets(text.data(), text.size(), output.get());)
+    lines.emplace_back(text.data());
+  return lines;
+}
+
 // A record of note_allocations.c.
 struct Allocation {
   std::uint64_t address = 0, size = 0;
@@ -134,11 +144,8 @@ class Whereabouts {
     std::string command = fmt::format("addr2line -i -e '{}' 0", program.string());
     for (const std::uint64_t caller : allocation_.callers)
       if (mapping_of(caller).name == program) command += fmt::format(" {:x}", caller - 1 - base);
-    const std::unique_ptr<FILE, int (*)(FILE*)> output(::popen(command.c_str(), "r"), ::pclose);
-    if (!output) fail_errno("cannot run addr2line");
     std::vector<std::string> lines;
-    for (std::array<char, 1024> text{}; std::fgets(text.data(), text.size(), output.get());) {
-      const std::string line = text.data();
+    for (const std::string& line : output_of(command)) {
       const std::size_t name = line.rfind('/') + 1;
       if (line.find("src/") != std::string::npos && line.find("src/base/") == std::string::npos)
         lines.push_back(line.substr(name, line.find_first_of(" \n", name) - name));

@@ -1,12 +1,12 @@
 // Runs a case again and again on real solver processes, whose workers and leader it plays. In each
-// trial it flips one random bit of one solver's own memory, at a random moment. Then it compares
-// all that leaves the solvers with what left them in an undisturbed run. See
-// docs/operations/wrong-bits.md.
+// trial it flips one random bit of one solver's own memory, at a random moment, or spoils one of
+// its instructions. Then it compares all that leaves the solvers with what left them in an
+// undisturbed run. See docs/operations/wrong-bits.md.
 
 #include <CLI/CLI.hpp>
 
 #include "case/case_file.hpp"
-#include "process_memory.hpp"
+#include "faulty_instruction.hpp"
 #include "solver/stand_in_worker.hpp"
 
 namespace millrace {
@@ -21,11 +21,14 @@ struct Campaign {
   int threads = 1;
   std::optional<double> value;  // each trial then strikes the next of its copies
   bool attributes = false;
+  std::optional<ArithmeticFault> fault;  // in place of a flip
 };
 
 // After the second, third and fourth, a job goes back to its save.
 constexpr std::string_view kHarmless = "harmless", kCaught = "caught", kBlownUp = "blown_up",
                            kCrashed = "crashed", kHung = "hung", kWrong = "wrong";
+constexpr std::string_view kLate = "late";          // caught before the save, but after a wrong row
+constexpr std::string_view kMisnamed = "misnamed";  // caught, but only by another solver
 
 // One run of the case.
 class Trial {
@@ -59,7 +62,7 @@ class Trial {
 
   // Returns the bytes that it chose among.
   Index flip(std::mt19937_64& random, Index seed) {
-    const std::size_t rank = campaign_.width > 0 ? 0 : random() % solvers_.size();
+    const std::size_t rank = choose_rank(random);
     const Stopped stopped(solvers_[rank]);
     const pid_t process = solvers_[rank].pid();
     const std::vector<std::uint64_t> pages = own_pages(process);
@@ -74,6 +77,20 @@ class Trial {
     if (campaign_.attributes) flipped_.emplace(process, address, notes_of(rank));
     flip_bit(process, address, static_cast<int>(random() % 8));
     return std::ssize(pages) * Index{kPageBytes};
+  }
+
+  // Returns its place, or nothing if the run ends first.
+  std::optional<std::string> spoil(const FaultyInstructions& instructions, ArithmeticFault fault,
+                                   std::mt19937_64& random) {
+    Child& solver = solvers_[choose_rank(random)];
+    while (!run_until(seconds() + 0.002))
+      if (auto place = instructions.spoil(solver, fault, random, folder_.path())) return place;
+    return std::nullopt;
+  }
+
+  // Whether the solver that was struck raised an alarm. It then gives no shard to the save.
+  bool names_the_struck() const {
+    return workers_.statuses[struck_].phase == SolverPhase::wrong_bits;
   }
 
   // Whether all that users could have seen is the same in `sound`. A save needs every rank's shard.
@@ -109,6 +126,10 @@ class Trial {
   }
 
  private:
+  std::size_t choose_rank(std::mt19937_64& random) {
+    return struck_ = campaign_.width > 0 ? 0 : random() % solvers_.size();
+  }
+
   Path notes_of(std::size_t rank) const {
     return folder_.path() / fmt::format("allocations_{}", rank);
   }
@@ -118,7 +139,7 @@ class Trial {
                   .arguments = {"solver"},
                   .descriptors = {worker_socket.get(), port.get()},
                   .log = folder_.path() / "log"};
-    if (campaign_.attributes)
+    if (campaign_.attributes && !campaign_.fault)
       launch.environment = {"LD_PRELOAD=" NOTE_ALLOCATIONS,
                             "ALLOCATIONS=" + notes_of(solvers_.size()).string()};
     solvers_.emplace_back(launch);
@@ -142,6 +163,7 @@ class Trial {
   std::deque<Child> solvers_;
   StandInWorkers workers_;
   double began_ = 0;
+  std::size_t struck_ = 0;
   std::optional<Whereabouts> flipped_;
   std::string_view ending_;
 };
@@ -156,9 +178,12 @@ Assignment assignment_for(const Campaign& campaign) {
                                    settings.solver.pressure.value_or(PressureMethod::surface),
                                    settings.solver.scheme.value_or(Scheme::rk3_one_solve));
   if (campaign.width == 0) return assignment;
-  if (in_x != 2 || in_z != 2 || campaign.width >= std::min(settings.grid.nx, settings.grid.nz))
-    fail("--width needs a layout of 2 x 2, and a grid that is wider");
-  assignment.layout.x_cuts[1] = assignment.layout.z_cuts[1] = campaign.width;
+  for (auto* cuts : {&assignment.layout.x_cuts, &assignment.layout.z_cuts}) {
+    if (cuts->size() == 2) continue;
+    if (cuts->size() > 3 || campaign.width >= cuts->back())
+      fail("--width needs at most two pencils each way, and a grid that is wider");
+    (*cuts)[1] = campaign.width;
+  }
   return assignment;
 }
 
@@ -175,28 +200,36 @@ void run(const Campaign& campaign) {
   sound.clear();
   fmt::print("{}\n", Json{{"seconds", duration}, {"digest", sound.digest()}}.dump());
 
+  std::optional<FaultyInstructions> instructions;
+  if (campaign.fault) instructions.emplace(campaign.program);
   std::map<std::string_view, Index> counts;
   for (Index seed = campaign.first_seed; seed < campaign.first_seed + campaign.trials; ++seed) {
     std::mt19937_64 random(seed);
     std::optional<Trial> trial;
     double moment = 0;
+    std::optional<std::string> spoilt;
     do {
       moment = std::uniform_real_distribution(0.0, duration)(random);
       trial.emplace(campaign, assignment);
-    } while (trial->run_until(moment));
-    const Index bytes = trial->flip(random, seed);
+    } while (trial->run_until(moment) ||
+             (campaign.fault && !(spoilt = trial->spoil(*instructions, *campaign.fault, random))));
+    const Index bytes = spoilt ? 0 : trial->flip(random, seed);
     std::string_view outcome = trial->run_until(20 + 10 * duration).value_or(kHung);
     if (outcome != kHarmless) trial->listen(Seconds(kSecondsOfGrace));
-    if (!trial->agrees_with(sound)) outcome = kWrong;
+    if (!trial->agrees_with(sound)) outcome = trial->names_the_struck() ? kLate : kWrong;
+    if (outcome == kCaught && spoilt && !trial->names_the_struck()) outcome = kMisnamed;
     ++counts[outcome];
-    const bool is_miss = outcome == kWrong || outcome == kHung;
-    fmt::print("{}\n", Json{{"seed", seed},
-                            {"outcome", outcome},
-                            {"moment", moment / duration},
-                            {"bytes", bytes},
-                            {"reason", trial->reason()},
-                            {"place", is_miss ? trial->place() : ""}}
-                           .dump(-1, ' ', false, Json::error_handler_t::replace));
+    const bool is_miss = outcome == kWrong || outcome == kLate || outcome == kHung;
+    fmt::print("{}\n",
+               Json{{"seed", seed},
+                    {"outcome", outcome},
+                    {"moment", moment / duration},
+                    {"bytes", bytes},
+                    {"reason", trial->reason()},
+                    {"place", spoilt && campaign.attributes ? instructions->describe(*spoilt)
+                              : is_miss                     ? trial->place()
+                                                            : ""}}
+                   .dump(-1, ' ', false, Json::error_handler_t::replace));
     std::fflush(stdout);
   }
   fmt::print("{}\n", Json(counts).dump());
@@ -216,6 +249,12 @@ int main(int count, char** arguments) try {
   options.add_option("--width", campaign.width, "of the first pencil, which then takes every flip");
   options.add_option("--threads", campaign.threads, "of each solver");
   options.add_option("--value", campaign.value, "strike the copies of this double in turn");
+  using millrace::ArithmeticFault;
+  const std::map<std::string, ArithmeticFault> faults{{"once", ArithmeticFault::once},
+                                                      {"always", ArithmeticFault::always},
+                                                      {"operands", ArithmeticFault::operands}};
+  options.add_option("--fault", campaign.fault, "spoil an instruction: once, always or operands")
+      ->transform(CLI::CheckedTransformer(faults));
   options.add_flag("--attribute", campaign.attributes, "name the allocation of each miss");
   CLI11_PARSE(options, count, arguments);
   campaign.program = std::filesystem::canonical(campaign.program);

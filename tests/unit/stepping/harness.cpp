@@ -57,6 +57,7 @@ Outcome simulate(const Case& settings, const Plan& plan) {
   const Layout layout =
       Layout::even(settings.grid, plan.in_x, plan.in_z, plan.pressure, plan.scheme.scheme);
   run_in_process(layout, plan.threads, [&](Team& team) {
+    team.repeats_all = plan.repeats_all;
     Simulation simulation(plan.scheme.for_case(settings), team);
     if (plan.saved != nullptr) {
       simulation.restore(plan.saved->scalars, plan.saved->arrays);

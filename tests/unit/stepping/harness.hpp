@@ -67,6 +67,7 @@ struct Plan {
   std::vector<double> sizes;   // of the first steps
   Index settle_every = 0;
   bool watched = true;
+  bool repeats_all = false;
   double end_time = INFINITY;  // ends it sooner than `steps`
 };
 
