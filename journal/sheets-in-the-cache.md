@@ -61,6 +61,21 @@ An idle machine with a large cache may lose a few percent, but no job waits for 
 **The correction** gains nothing on this Xeon, where it was and is at memory's floor. That is why [two shorter loops](outside-the-sweep.md) had gained nothing either. On the 32 cores it moves about 115 GB/s.
 The shorter loop should gain where memory is quick, but was not timed by itself on such a machine.
 
+## Together
+
+Processor time of a step on that Xeon, under a load of 65 on 32 cores, with the three builds at once, three times. *Before* is c2ecf2a0, and *large* has 512 planes. **The aims against 0.5.0 were 0.75, and 0.67 on thin cells, and are missed here.**
+
+| | A lone pencil, over before | Over 0.5.0 | 2 x 2 ranks, over before | Over 0.5.0 |
+| --- | --- | --- | --- | --- |
+| Small, AVX2 | 0.95 to 0.97 | 0.83 | 1.01 to 1.04 | 0.85 to 0.88 |
+| AVX-512 | 0.88 to 0.92 | 0.80 to 0.89 | 0.92 to 0.98 | 0.91 to 0.92 |
+| Large, AVX2 | 0.92 to 0.93 | 0.81 to 0.86 | 0.93 to 1.01 | 0.85 to 0.89 |
+| AVX-512 | 0.80 to 0.82 | 0.91 to 0.92 | 0.84 to 0.88 | 0.90 to 0.95 |
+| Thin cells, AVX2 | 0.97 to 0.99 | 0.87 to 0.91 | 0.96 to 1.02 | 0.91 to 0.96 |
+| AVX-512 | 0.92 to 0.95 | 0.98 to 0.99 | 0.94 to 0.97 | 1.01 to 1.02 |
+
+The ranks also have that day's closer coding of the halo, which sends fewer bytes for about 2 ns a point more.
+
 ## What lost
 
 | Tried | Result |
