@@ -157,10 +157,7 @@ int FringeFlow<Real>::advance(int signal, std::optional<double> size, bool watch
 
 template <class Real>
 void FringeFlow<Real>::forget_messages() {
-  for_each_integrator([](Integrator<Real>& each) {
-    each.await_ghosts();
-    each.stepper().forget_messages();
-  });
+  for_each_integrator([](Integrator<Real>& each) { each.forget_messages(); });
 }
 
 template <class Real>

@@ -112,9 +112,9 @@ GhostPlan Halo<Real>::plan_for(const Stream& stream, GhostNeeds needs) const {
 }
 
 template <class Real>
-void Halo<Real>::forget_messages() const {
-  for (const Neighbour& neighbour : neighbours_)
-    for (const Stream* stream : {&neighbour.out, &neighbour.in}) stream->past.forget();
+void Halo<Real>::forget_messages() {
+  for (Neighbour& neighbour : neighbours_)
+    for (Stream* stream : {&neighbour.out, &neighbour.in}) stream->past.forget();
 }
 
 template <class Real>

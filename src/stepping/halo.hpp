@@ -62,7 +62,7 @@ class Halo {
   // For these two, nothing may be in flight.
   void round_for(GhostNeeds needs);
   // A float message's code depends on the one before, but the next will be as a new Halo's first.
-  void forget_messages() const;
+  void forget_messages();
 
   void exchange(const HaloFields<Real>& fields) {
     send(fields, [](Index, Range) {});
@@ -91,7 +91,7 @@ class Halo {
     Boxes boxes;
     Side side;  // on which they are ghosts
     GhostPlan plan;
-    mutable PastMisses past;
+    PastMisses past;
     std::vector<GhostCoder<Real>> coders;  // for each thread
     std::vector<Message> messages;         // likewise, while they are written
     std::vector<Settled> settled;          // of each

@@ -43,6 +43,7 @@ class Integrator {
   // force.
   void take_first_pressure(double more_force);
   void await_ghosts() { stepper_.await_ghosts(); }
+  void forget_messages() { stepper_.forget_messages(); }
   const Stepper<Real>& stepper() const { return stepper_; }
   LastPressures<Real> pressures() const { return {pressures_.p, pressures_.p_before}; }
   const MeanFlow& means() const { return now_.means; }

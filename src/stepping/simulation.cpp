@@ -81,14 +81,7 @@ int Simulation::advance_unwatched(int signal) {
 }
 
 void Simulation::await_ghosts() {
-  state_->with([](auto& s) {
-    if constexpr (requires { s.stepper(); }) {
-      s.await_ghosts();
-      s.stepper().forget_messages();
-    } else {
-      s.forget_messages();
-    }
-  });
+  state_->with([](auto& s) { s.forget_messages(); });
 }
 
 void Simulation::settle() {

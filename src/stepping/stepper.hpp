@@ -76,8 +76,10 @@ class Stepper {
   // Those without which the next sweep cannot begin.
   void await_first_ghosts() { await_ghosts(tiling_.tiles[0].needs); }
 
-  // With no ghosts in flight. It changes no value.
-  void forget_messages() const { halo_.forget_messages(); }
+  void forget_messages() {
+    await_ghosts();
+    halo_.forget_messages();
+  }
   void round_for(GhostNeeds needs) {
     await_ghosts();
     halo_.round_for(needs);
