@@ -45,13 +45,13 @@ Traffic traffic_of_a_step(const Case& settings, const Layout& layout) {
 
 // The blocks are those of Re_tau 1000 on 960 machines, but with a quarter of the cells in y. That
 // is the harder case, since prediction along y gains less.
-TEST(Traffic, AStepSendsAtMostThreeBytesAPointInDoubleAndNineTenthsInMixed) {
+TEST(Traffic, AStepSendsAtMostThreeBytesAPointInDoubleAndFourFifthsInMixed) {
   Case settings = channel({1.26, 0.79, 192, 180, tanh_faces(128, 2)}, 5e-5);
   settings.initial.kind = StartKind::synthetic;
   for (const Method method : {Method(Scheme::rk3_one_solve), kMixed}) {
     const Layout layout = Layout::even(settings.grid, 2, 2, PressureMethod::surface, method.scheme);
     EXPECT_LE(traffic_of_a_step(method.for_case(settings), layout).bytes_sent / (96.0 * 128 * 90),
-              method.either(3.0, 0.9));
+              method.either(3.0, 0.8));
   }
 }
 

@@ -1,3 +1,4 @@
+#include "case/natural_faces.hpp"
 #include "stepping/harness.hpp"
 
 namespace millrace {
@@ -37,6 +38,21 @@ TEST(Ghosts, LeaveLittleDivergenceOnTheCellsOfAHighReynoldsNumber) {
   settings.initial.kind = StartKind::synthetic;
   Outcome outcome = simulate(settings, {Scheme::rk3_one_solve, 6, 2, 2});
   EXPECT_LT(largest_divergence(settings.grid, outcome.arrays), 3e-13);
+}
+
+// Only a grid of this size has coarse ghosts. With the outer layers of the velocity across a cut as
+// coarse as the others, the divergence passes 8e-4.
+TEST(Ghosts, CoarseOnesLeaveLittleDivergenceAndOutlastARestore) {
+  Case settings = channel({0.625, 0.794, 96, 180, natural_faces(256)}, 5e-5, 0.77);
+  settings.flow.expected_friction_velocity = 0.05;
+  settings.initial.kind = StartKind::synthetic;
+  const Outcome whole = simulate(settings, {kMixed, 12, 2, 2});
+  for (const Row& row : whole.rows) EXPECT_LT(row.max_divergence, 5.5e-4) << row.step.value;
+
+  Outcome half = simulate(settings, {kMixed, 9, 2, 2});
+  const Outcome resumed = simulate(
+      settings, {.scheme = kMixed, .steps = 3, .in_x = 2, .in_z = 2, .threads = 2, .saved = &half});
+  EXPECT_EQ(resumed.rows.back(), whole.rows.back());
 }
 
 }  // namespace
