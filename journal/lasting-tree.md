@@ -57,6 +57,19 @@ These are from shortly before the last two mends under *Wrong guesses*, and with
 The cold start misses its 30 s. After the attempt began, the workers needed 90 processor seconds of three shared cores, and the leader made 8,100 handshakes for links that were then spread over only 90 s. Those now wait 45 s.
 That run never regained its protection, for its tree then fell apart as described below. A later run collapsed likewise before it reached its cold start.
 
+The three cores could carry 4,096 ranks. There the finished design and the old one ran once each, in turn, under the same toll:
+
+| 4,096 ranks | Before | After |
+| --- | --- | --- |
+| A cold start: answers; steps, s | 13.3; 23.3 | 5.3; 14.7 |
+| The leader's packets; handshakes; core, s | 105,000; 4,285; 23.3 | 17,000; 36; 10.6 |
+| A follower's core, s | 35 | 2.5 |
+| From `submit` to a row, s | 1.7 | 3.9 |
+| The leader's core for a save, s | 1.5, 1.7 | 2.2, 2.3 |
+
+The last two are worse, and I do not know how much of that was the machine's load, which fell between the runs. The leader's own 6.5 s in the cold start did not shrink, and would be about 16 s at 10,000.
+A profile of a collapsed tree had `place_saves` first, since it places every shard again at each change of a worker's health.
+
 A loss costs the leader 3 to 4 s of its core, or 5 to 7% at one a minute. But stepping takes 28% under the toll, and each save about 2 s more, so the sum is well over a fifth.
 
 ## Wrong guesses
