@@ -59,10 +59,23 @@ The slowest readings, of 1.1 to 2.2 s on the 192 and up to 6 s on the 462, were 
 | Spares in a planned takeover did not count | They do |
 | A fetch that had not ended was begun again, as for any pencil of 25 million points | The solver sets up, and waits for it |
 
+Two pencils of 25 million points, among 24 workers with links of 100 MB/s on one overloaded machine, lost a member twice. There is one run of each build.
+
+| Seconds | Stepping stopped | The spare's reading | A survivor's set-up |
+| --- | --- | --- | --- |
+| Before | 10.8; 14.4 | 2.9; 5.5 | 0.8; 1.0 |
+| After | 8.4; 14.4 | 0.6; 5.2 | 0.4; 0.65 |
+
+The second loss came 22 s after the first, just as the repairs of that began, and shared three cores with two rebuilds of 243 MB. **A repair still rebuilds the lost shard elsewhere, though the spare has it whole.**
+It should adopt that copy.
+
 ## Notices
 
 - **A save in flight began again** wherever the leaver held a fragment, and at the gentle pace unless it was a member. Now only that one fragment is called off, and any leaver with the job's data hurries its saves.
 - **The save after the takeover is gone,** where the last one keeps full protection without every leaver. It held up the steps for 3 s on the 192 and 5 to 15 on the 462, and the worker's copies had been rescued before it committed.
+
+With a member's notice 1 s into a paced save, on 27 workers with links of 50 MB/s, that save took 2.9 s in place of 3.6, in one run each. On exactly 24, a holder's notice still
+had the shards sent again, and the save took 5.7 s in place of 6.2. I suspect that it changed the code, since the cluster was small until the replacement came.
 
 ## The model
 
