@@ -92,5 +92,5 @@ Errors are in per cent, in the second quarter of each twin's life, which ends at
 | Gentle waves | 650 | | 0.0038 | 0.00 | -0.1 | -1.0 | 0.95 |
 | A lone cube | 800 | | 0.0021 | 0.01 | 0.0 | -0.2 | 1.75 |
 
-The steps before are of another seed, over about the same span. The core's error levels off at -1.2 or less. Later the twins part, with errors of either sign up to 9%. A fresh twin of the cube had -0.15 in that span.
+The steps before are of another seed, over about the same span. The core's error levels off at -1.2 or less. Later the twins part, with errors of either sign up to 9%. Two fresh twins of the cube had -0.15 in that span.
 A flat channel takes about 0.021 at Re_tau 550, so these take about six times its steps. No smooth, lone hill was twinned, since `step_error` reads no maps.

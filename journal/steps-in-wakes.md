@@ -109,3 +109,5 @@ So the error over dt³ should go as U⁴ / (nu dx²), where U is the eddies' spe
 
 Those runs are also the ones that it was fitted to. One speed for both rows missed a frame of 0.45 by 45%. At Re_tau 5200 the bulk velocity would have this limit bind in the default frame, where it allows 1.3 times the step.
 The small eddies lie nearer the wall there, so their speed is held to 22.5 friction velocities.
+
+Four new cases then took these steps from a start, over `plan`'s: 1.25 at rest at Re_tau 395, 0.90 with a frame of 0.2 at 2000, 0.93 in a farm, and 1.03 over a canopy.

@@ -8,7 +8,7 @@ with a `cfl` of exactly 2.000 in nearly every row. That looked like a maximum wh
 ## It was no maximum
 
 - **A `cfl` of 2 is no limit.** v is made implicit wherever a cell would pass 2, so the worst cell has 2 at any step. Its limit is 2.6, and no row of that run passed 2.35.
-- The step rose and fell with a period of three steps. The bends are measured on a sample of the planes, which take turns, and only the limits on errors use them.
+- The step rose and fell with a period of eight steps. The bends are measured on a sample of the planes, which take turns, and only the limits on errors use them.
 - 0.0078 is 1.70 times 0.5.0's step in such a box. Only the limit on the walls' error had gained 1.7.
 - On 88 million points, with every limit printed, that one set all steps from time 1 on.
 
@@ -53,6 +53,7 @@ Twelve new seeds of `start1000` were run, and the five with the shortest steps w
 | 80 | 0.43 | +0.1, -0.5 | -0.5, -1.5 |
 | 81 | 0.32 | -0.1, -0.4 | -0.6, -1.9 |
 | 81, on a natural grid in double | 0.34 | +0.1, -0.5 | -0.6, -1.5 |
+| 79, rotating about z at 0.05 | 0.36 | +0.2, +0.4 | +0.4, -1.3 |
 | Four times the area, seed 53 | 0.45 | +0.3, +0.7 | +0.6, +1.1 |
 | The closed box of 18 million points, seed 1 | 0.46 | +0.1, +0.3 | -0.5, -1.0 |
 | `start2000` | 0.46 | +0.3, +0.5 | +0.7, +1.1 |
@@ -60,3 +61,26 @@ Twelve new seeds of `start1000` were run, and the five with the shortest steps w
 
 Seed 76 is not this change's doing: the earlier rule has -2.0 and -6.0 in the same window, at an age of 80. Twins begun 25 and 12 viscous units before it have -0.6, against -0.3 with the earlier rule.
 So that burst magnifies the small differences of the first steps. The window at Re_tau 5200 has a step of 0.52, which this change hardly touches, and a fresh twin has -2.1 there.
+
+## The gain
+
+| From the start | Steps before | After |
+| --- | --- | --- |
+| The twelve seeds of `start1000`, to time 2 | 3,210 | 2,606 |
+| The most violent of them; the two mildest | 480; 352 | 305; 352 |
+| 88 million points, to time 3 | 332 | 312 |
+
+By the formula, the step of 0.0062 on two billion points becomes about 0.0079. That was not run.
+
+## What binds with the cells of Re_tau 5200
+
+In a start of `wide5200` the walls' limit set 47%, 71% and 12% of the steps of the first three time units, and 0.61 viscous units set nearly all the rest. The core's eddies allow 0.64.
+2.2 times 0.5.0's step would be 0.72, which is past both, and past anything that an ensemble has shown. I did not try it.
+
+## The scans
+
+`Scan.LayoutsAgreeForAHundredSteps` passes its 500 seeds with this rule. Just before it, the scans of conduction and of slow flows passed at 150 and 30, and `step_scan 0 65` was sound.
+
+`step_scan 0 176 flows` flags all 19 of its stratified fluids at rest as `COLLAPSED`, and nothing else. With one solve, their steps are 4 to 16 times shorter than with `rk3`, and several are exactly 16,
+which is the most that the limits on errors may ask. Those limits are relative, so they follow internal waves of 1e-8 as they would strong ones. The energy is the reference's within a tenth in most, and four times it in one, at 3e-21.
+So I take the verdict to be older than the limits, but I did not print which of them binds, and left the scan as it is. A fair reference for the step would be the same scheme at half its `cfl`.
