@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <exception>
 #include <utility>
 
 #include "base/error.hpp"
@@ -78,7 +79,19 @@ void ThreadPool::run(Loop loop) {
     for (Index task = 0; task < loop.count; ++task) loop.call(loop.closure, task, 0);
     return;
   }
-  loop_ = loop;
+  // Tasks use the caller's stack, so an exception must wait until all have ended.
+  std::atomic<bool> has_failed{false};
+  std::exception_ptr failure;
+  const auto guarded = [&](Index task, int thread) {
+    try {
+      if (!has_failed.load(std::memory_order_relaxed)) loop.call(loop.closure, task, thread);
+    } catch (...) {
+      if (!has_failed.exchange(true)) failure = std::current_exception();
+    }
+  };
+  loop_ = {loop.count, &guarded, [](const void* closure, Index task, int thread) {
+             (*static_cast<decltype(guarded)*>(closure))(task, thread);
+           }};
   const auto first_of = [&](Index thread) { return ceil_div(thread * loop.count, size()); };
   for (Index thread = 0; Share & share : shares_) {
     share.next.store(first_of(thread), std::memory_order_relaxed);
@@ -91,6 +104,7 @@ void ThreadPool::run(Loop loop) {
   // Every task is taken, so only the threads that are inside matter. On a busy machine the others
   // may not get a core for milliseconds.
   for (int gate = gate_ |= kClosed; gate != kClosed; gate = gate_.load()) await_change(gate_, gate);
+  if (failure) std::rethrow_exception(failure);
 }
 
 void ThreadPool::take_tasks(int thread) {

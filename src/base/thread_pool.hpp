@@ -20,8 +20,8 @@ class ThreadPool {
   int size() const { return static_cast<int>(threads_.size()) + 1; }
 
   // Calls body(task, thread) for each task in [0, count) and returns when all are done. `thread`,
-  // in [0, size()), selects scratch space; no result may depend on it. `body` must not throw.
-  // Allocates nothing. In `body`, subnormal numbers count as zero.
+  // in [0, size()), selects scratch space; no result may depend on it. Allocates nothing. In `body`
+  // subnormal numbers count as zero. Its first exception ends the loop, and reaches the caller.
   //
   // Each thread begins with its own even share of the tasks, and then helps with the others'. So in
   // loops over the same data it mostly keeps to the same memory. No task may wait for another.

@@ -36,5 +36,27 @@ TEST(ThreadPool, EachThreadBeginsWithItsOwnShareOfTheTasks) {
   EXPECT_EQ(firsts, (std::array<Index, kThreads>{0, 10, 20, 30}));
 }
 
+// The checks of memory throw from tasks, on whichever thread.
+TEST(ThreadPool, ATasksExceptionReachesTheCallerOnceNoTaskRuns) {
+  constexpr int kThreads = 4;
+  ThreadPool pool(kThreads);
+  for (int thrower = 0; thrower < kThreads; ++thrower) {
+    std::latch begun(kThreads), thrown(1);
+    std::atomic<int> ended = 0;
+    const auto body = [&](Index, int thread) {
+      begun.arrive_and_wait();
+      if (thread == thrower) {
+        thrown.count_down();
+        throw std::range_error("a task");
+      }
+      thrown.wait();
+      std::this_thread::yield();
+      ++ended;
+    };
+    EXPECT_THROW(pool.for_each(kThreads, body), std::range_error) << thrower;
+    EXPECT_EQ(ended, kThreads - 1) << thrower;
+  }
+}
+
 }  // namespace
 }  // namespace millrace
