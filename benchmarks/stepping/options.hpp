@@ -30,6 +30,7 @@ inline Case case_of(const Options& options) {
     settings.scalars.push_back(
         {"s" + std::to_string(n), 0.71, {0.0, 1.0}, {}, 0, options.at("buoyancy")});
   settings.flow.rotation[kW] = options.at("rotation");
+  settings.walls.bottom_velocity[1] = settings.walls.top_velocity[1] = options.at("slide_z");
   settings.canopy = {0.1, options.at("drag")};
   return settings;
 }
@@ -42,7 +43,7 @@ void run_with_options(std::span<char*> arguments, Options options, const Body& b
                   {"dz_plus", 6}, {"cfl", 0},      {"frame", 0.8},    {"seed", 1},
                   {"scalars", 0}, {"buoyancy", 0}, {"rotation", 0},   {"drag", 0},
                   {"in_x", 1},    {"in_z", 1},     {"threads", 1},    {"one_solve", 1},
-                  {"surface", 1}});
+                  {"surface", 1}, {"slide_z", 0}});
   for (const std::string argument : arguments.subspan(1)) {
     const std::size_t equals = argument.find('=');
     options.at(argument.substr(0, equals)) = std::stod(argument.substr(equals + 1));
