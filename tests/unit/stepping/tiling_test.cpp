@@ -21,6 +21,14 @@ TEST(Tiling, GivesEachThreadOneTileWhereWaitingForTheHaloCostsLess) {
   }
 }
 
+TEST(Tiling, SharesEvenlyABlockWhoseSheetsNeedMoreTiles) {
+  for (const int threads : {4, 8}) {
+    const Tiling tiling = tiling_of(180, 192, threads);
+    EXPECT_EQ(tiling.tiles.size(), 8) << threads;
+    EXPECT_EQ(tiling.needing(HaloPart::all).size(), 8) << threads;
+  }
+}
+
 TEST(Tiling, CutsAPencilSoThatItsSheetsStayInTheCache) {
   EXPECT_EQ(tiling_of(90, 96, 1).tiles.size(), 2);
   EXPECT_EQ(tiling_of(138, 128, 1).tiles.size(), 4);
