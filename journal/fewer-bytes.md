@@ -7,7 +7,7 @@ On separate one-core machines [the tunnel costs about as much as the solver](los
 **The bytes fell by a fifth to a quarter, and the coder became slower.** The divergence beside a cut fell by half.
 
 **Method.** Bytes are exact, and are one rank's of 2 x 2. Field A has 192 x 512 x 180 cells of 6.5 by 4.4 wall units on a natural grid at Re_tau 1000, at time 10.5 after a synthetic start.
-Field B has 128 x 1408 x 96 of the cells of `retau5200.toml`, at time 0.83, so it is still a start. Predictors were tried in numpy, on the coder's own misses. Nothing here ran on separate machines.
+Field B has 128 x 1408 x 96 of the cells of `retau5200.toml`, at time 0.83, so it is still a start. Predictors were tried in numpy, on the coder's own misses.
 
 ## A divergence that had grown
 
@@ -69,6 +69,12 @@ The journal had feared a special case after a restore. There is none, since only
 forerunners it never saw. That change landed minutes before mine, and for twenty minutes its test hung in mixed precision. Now every rank forgets at a takeover's two rests.
 The kept misses take 4 bytes for each ghost, about 2.5% of a solver's memory, and each plane of them has a sum.
 
+**Two ends with different pasts** each found their own sums right, so the receiver took wrong ghosts in silence. No path is known to part them now, but the takeover had been one. So a message ends with a digest
+of its planes' sums, from before and after it. That takes the spare half of the count of rows, and two multiplications a plane. A receiver that finds another digest treats the message as damaged, since either end may be at fault.
+The sum from after also covers a flip in the weights or the clues while they are in use, unless it changes only a large miss's low bits.
+
+A plane's own sum is checked inside a task, and the threads' pool allowed no exception there. With several threads a finding ended the process, or unwound a stack that other threads were using. The pool now passes it on.
+
 **Zeros.** v's first six faces at a wall travel as zeros. Their quantum was the least float, so continuity missed each by 32 bits. That had been so since mixed precision began.
 
 ### Bits for each layer
@@ -98,7 +104,15 @@ These are ms of the coder at both ends, for one rank and step, by `perf`. The tw
 | AVX2 | 14.6, 14.3, 13.5 | 20.5, 23.3, 21.2 |
 
 So the coder spends 5 ms, or 7.5 with AVX2, to save 0.65 to 0.78 MB. At 10 ns a byte that is a gain of 2 ms, or none with AVX2. On the 192 machines the kernel and the tunnel took about 20 ns for each byte of
-steps and saves, which would make it 7 to 10 ms. **Only a run on separate machines can settle that. On one machine it is a loss of about 3% of a step.**
+steps and saves, which would make it 7 to 10 ms. **On one machine it is a loss of about 3% of a step.**
+
+| On 192 separate machines, two pairs in turn | The old coder | The new |
+| --- | --- | --- |
+| MB a step | 2.73 | 2.15 |
+| A median machine's busy time, ms | 165 to 168 | 166 to 170 |
+| A step, ms | 528, 610 | 502, 561 |
+
+So the busy time is level, and both pairs' steps were shorter, by 5% and 8%. The runs of one build differ by more than that, so two pairs do not fix the gain's size.
 
 My first Rice's code took 107 instructions for 16 values, and the whole coder 1.75 times its old time. Sharing a width between two groups, and VBMI2, took a third off that part.
 

@@ -225,15 +225,12 @@ void Halo<Real>::receive(const HaloFields<Real>& fields, HaloPart part) {
         if (!message) break;
         neighbour.planes_awaited -= planes_of(*message).size();
         const WordSum sum = word_sum(message->bytes());
-        arrivals_.push_back({&neighbour.in, std::move(*message), sum});
+        arrivals_.push_back({&neighbour, std::move(*message), sum});
       }
     }
     send_held();
     block_.team.threads.for_each(std::ssize(arrivals_),
                                  [&](Index n, int thread) { unpack(fields, n, thread); });
-    for (const Arrival& arrival : arrivals_)
-      require_same_sum(word_sum(arrival.message.bytes()), arrival.sum,
-                       "ghosts that were being decoded");
     arrivals_.clear();
   }
 }
@@ -243,22 +240,31 @@ void Halo<Real>::receive(const HaloFields<Real>& fields, HaloPart part) {
 template <class Real>
 void Halo<Real>::unpack(const HaloFields<Real>& fields, Index arrival, int thread) const {
   const Range y = planes_of(arrivals_[arrival].message);
-  std::array<Stream*, 8> streams{};
-  std::size_t together = 0;
+  std::array<const Arrival*, 8> together{};
+  std::size_t found = 0;
   for (Index n = 0; n < std::ssize(arrivals_); ++n) {
-    const auto& [stream, message, sum] = arrivals_[n];
+    const auto& [from, message, sum] = arrivals_[n];
     if (planes_of(message) != y) continue;
     if (n < arrival) return;
-    stream->coders[thread].begin_decoding(message.bytes().subspan(kHeaderBytes));
-    streams[together++] = stream;
+    from->in.coders[thread].begin_decoding(message.bytes().subspan(kHeaderBytes));
+    together[found++] = &arrivals_[n];
   }
   for (Index j = y.begin; j < y.end; ++j) {
     const Spacing below = spacing_below(j);
-    for (Stream* stream : std::span(streams).first(together)) {
-      stream->coders[thread].decode(fields, j, below);
+    for (const Arrival* each : std::span(together).first(found)) {
+      Stream& in = each->from->in;
+      in.coders[thread].decode(fields, j, below);
       for (Index field = 0; field < count(); ++field)
-        sums_[field]->add_rims(j, wrap_uncut(fields, field, j, stream->boxes[field]));
+        sums_[field]->add_rims(j, wrap_uncut(fields, field, j, in.boxes[field]));
     }
+  }
+  for (const Arrival* each : std::span(together).first(found)) {
+    const auto& [from, message, sum] = *each;
+    require_same_sum(word_sum(message.bytes()), sum, "ghosts that were being decoded");
+    // Either end may be at fault.
+    if (!from->in.coders[thread].agrees_with_sender())
+      throw MeshBroken(fmt::format("rank {} had coded its ghosts from another past", from->rank),
+                       from->rank, true);
   }
 }
 

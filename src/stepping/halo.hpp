@@ -57,6 +57,7 @@ class Halo {
     });
   }
   // Waits for as much of the last `send`'s halo as `part`. All must be received before the next.
+  // It throws MeshBroken if a neighbour has coded its ghosts from another past.
   void receive(const HaloFields<Real>& fields, HaloPart part = HaloPart::all);
 
   // For these two, nothing may be in flight.
@@ -106,7 +107,7 @@ class Halo {
     Index planes_awaited = 0;
   };
   struct Arrival {
-    Stream* stream = nullptr;
+    Neighbour* from = nullptr;
     Message message;
     WordSum sum = 0;
   };

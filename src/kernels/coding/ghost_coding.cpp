@@ -328,7 +328,7 @@ Index GhostCoder<Real>::most_bytes(Index planes) const {
   const Index of_plane = std::ssize(quanta) * sizeof(Exponent) +
                          (kCodesClosely ? std::ssize(recall.weights) + rice.most_bytes()
                                         : std::ssize(streams.widths) / 2);
-  return 2 * sizeof(Index) + most_rows(planes) * streams.kRowBytes + planes * of_plane;
+  return 2 * sizeof(Trailer) + most_rows(planes) * streams.kRowBytes + planes * of_plane;
 }
 
 template <class Real>
@@ -338,10 +338,9 @@ void GhostCoder<Real>::begin_encoding(std::span<std::uint8_t> room, Index planes
 
 template <class Real>
 void GhostCoder<Real>::begin_decoding(std::span<std::uint8_t> given) {
-  Index rows = 0;
-  std::memcpy(&rows, given.last(sizeof rows).data(), sizeof rows);
-  given = given.first(given.size() - sizeof rows);
-  begin(given, std::clamp<Index>(rows, 1, std::ssize(given) / streams.kRowBytes));
+  std::memcpy(static_cast<void*>(&trailer_), given.last(sizeof trailer_).data(), sizeof trailer_);
+  given = given.first(given.size() - sizeof trailer_);
+  begin(given, std::clamp<Index>(trailer_.rows, 1, std::ssize(given) / streams.kRowBytes));
 }
 
 template <class Real>
@@ -364,10 +363,11 @@ Index GhostCoder<Real>::finish_encoding() {
   const Index count = streams.next_byte - first_byte;
   std::memmove(to, std::exchange(first_byte, to), count);
   streams.next_byte = to + count;
-  std::fill_n(streams.next_byte, sizeof rows, 0);
-  const Index end = round_up(streams.next_byte - code.data(), sizeof rows);
-  std::memcpy(&code[end], &rows, sizeof rows);
-  return end + sizeof rows;
+  const Trailer trailer{static_cast<std::uint32_t>(rows), recall.digest};
+  std::fill_n(streams.next_byte, sizeof trailer, 0);
+  const Index end = round_up(streams.next_byte - code.data(), sizeof trailer);
+  std::memcpy(&code[end], &trailer, sizeof trailer);
+  return end + sizeof trailer;
 }
 
 template <class Real>

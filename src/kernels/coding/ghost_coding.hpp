@@ -41,6 +41,8 @@ struct GhostCoder {
   void decode(Fields fields, Index j, const Spacing& below);
   // Closes the gap in the code, and returns its size, which is a multiple of eight.
   Index finish_encoding();
+  // After the last plane. If not, the two ends' pasts have differed, and the ghosts are wrong.
+  bool agrees_with_sender() const { return recall.digest == trailer_.digest; }
   // The rows and the bytes that will not be written again.
   std::array<ByteView, 2> settled() const;
 
@@ -52,7 +54,7 @@ struct GhostCoder {
   std::vector<Real> quanta, scales;  // for each field: its quantum, and the reciprocal
   Index planes_done = 0;
 
-  // The code is the streams' rows, their bytes, and the count of rows. Among the bytes,
+  // The code is the streams' rows, their bytes, and a trailer. Among the bytes,
   // each plane begins with its exponents, and any new weights for `recall`.
   std::span<std::uint8_t> code;
   std::uint8_t* first_byte = nullptr;
@@ -61,8 +63,15 @@ struct GhostCoder {
   RiceCoder rice;
 
  private:
+  struct Trailer {
+    std::uint32_t rows = 0;
+    std::uint32_t digest = 0;  // the sender's
+  };
+
   Index most_rows(Index planes) const;
   void begin(std::span<std::uint8_t> given, Index rows);
+
+  Trailer trailer_;  // of the message that is being decoded
 };
 
 }  // namespace millrace::inline kernels

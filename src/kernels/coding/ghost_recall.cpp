@@ -1,5 +1,6 @@
 #include "kernels/coding/ghost_recall.hpp"
 
+#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -26,6 +27,7 @@ constexpr int kClues = GhostRecall::kClues;
 constexpr Index kGroup = kVectorValues<float>;
 constexpr float kUnitOfWeight = 1.0F / 32;
 constexpr float kShareOfEarlierFits = 0.25;
+constexpr Word kOddMixer = 0x9e3779b1;  // so that a difference in one sum always lasts
 
 constexpr hn::CappedTag<float, kGroup> kFloats{};
 constexpr hn::CappedTag<Word, kGroup> kWords{};
@@ -178,7 +180,9 @@ HWY_FLATTEN void recall_plane(GhostRecall& recall, Word* misses, Index j,
     std::fill(misses + cells, misses + end, 0);
     std::fill(now + cells, now + end, 0);
   }
-  past.sum(j) = pack(now, past.pitch(), past.of_plane(j));
+  const Word before = std::exchange(past.sum(j), pack(now, past.pitch(), past.of_plane(j)));
+  for (const Word sum : {before, past.sum(j)})
+    recall.digest = std::rotl(recall.digest + sum, 13) * kOddMixer;
   std::swap(recall.last, recall.last_below);
   ++recall.planes_done;
 }
@@ -232,7 +236,7 @@ GhostRecall::GhostRecall(const GhostPlan& given, PastMisses& kept)
 }
 
 void GhostRecall::begin() {
-  planes_done = 0;
+  planes_done = digest = 0;
   for (Run& run : runs) run.products = {};
   std::ranges::fill(now.span(), 0);
   std::ranges::fill(last_below.span(), 0);

@@ -3,7 +3,8 @@
 //
 // A miss is foretold by five *clues*: the last message's misses in its cell and the two beside it,
 // and both messages' misses in the cell below. The sender fits their weights now and then, and
-// those travel. So both ends must have seen the same messages, but the ghosts do not depend on it.
+// those travel. So both ends must have seen the same messages, which their `digest`s confirm. The
+// ghosts do not depend on what those were.
 #pragma once
 
 #include "base/buffer.hpp"
@@ -64,6 +65,8 @@ struct GhostRecall {
   // Misses, times their quanta, after a vector of zeros. Those of `now` replace the plane below's.
   BufferOf<float> now, last, last_below;
   Index planes_done = 0;
+  // Of the sums of this message's planes in `past`, before and after. Both ends must find the same.
+  std::uint32_t digest = 0;
 };
 
 }  // namespace millrace::inline kernels

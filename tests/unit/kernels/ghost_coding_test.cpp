@@ -49,6 +49,7 @@ struct Ghosts {
   std::array<Box, 4> boxes;
   std::array<std::vector<Real>, 4> values;
   Index bytes = 0;  // that they took to arrive
+  bool is_agreed = true;
 };
 
 // Both ends of the messages in one direction.
@@ -80,6 +81,7 @@ struct Link {
       arrived.bytes += std::ssize(code);
       receiver.begin_decoding(code);
       pass(receiver, &GhostCoder<Real>::decode, arrived, receiver_bits);
+      arrived.is_agreed &= receiver.agrees_with_sender();
     }
     limit_vector_width(512);
     return arrived;
@@ -137,6 +139,7 @@ TYPED_TEST(GhostCoding, AnyValuesArriveWithinTheirLayersQuantumHoweverTheyAreSen
     }
     Ghosts<Real> arrived = link.send(sent, 64 << draw(0, 3), 64 << draw(0, 3), draw(1, 3));
     ASSERT_EQ(arrived.values, send(sent).values) << trial;
+    ASSERT_TRUE(arrived.is_agreed) << trial;
     const double of_first_layer = std::ldexp(1.0, -sent.bits - 1);
     double worst = 0;
     sent.for_each_cell([&](int n, Index j, Index k, Index i) {
@@ -166,6 +169,7 @@ TYPED_TEST(GhostCoding, AnOutlandishPlaneSpoilsNoOther) {
       spoilt += (j == 2 ? std::isfinite(value) : value == sent.view(n)(j, k, i)) ? 0 : 1;
     });
     EXPECT_EQ(spoilt, 0) << odd;
+    EXPECT_TRUE(arrived.is_agreed) << odd;
   }
 }
 
@@ -192,6 +196,22 @@ TEST(GhostRecall, WhatTheLastMessageHeldCostsLess) {
   Link link(drifting_noise(0));
   const Index first = link.send(drifting_noise(0)).bytes;
   EXPECT_LT(link.send(drifting_noise(1)).bytes, 0.85 * first);
+}
+
+// Its own sum is no help, since each end's is right for what it holds.
+TEST(GhostRecall, TheReceiverNoticesAnotherPastInAnyPlane) {
+  std::mt19937 random(3);
+  const Ghosts<float> ghosts = drifting_noise(0);
+  for (Index j = 0; j < 32; ++j) {
+    Link link(ghosts);
+    link.send(ghosts);
+    PastMisses& past = j % 2 == 0 ? link.of_sender : link.of_receiver;
+    float& word = past.of_plane(j)[random() % past.pitch()];
+    const auto before = std::bit_cast<std::uint32_t>(word), after = before ^ 1U << j;
+    word = std::bit_cast<float>(after);
+    past.sum(j) += after - before;
+    EXPECT_FALSE(link.send(ghosts, 512, 512, 1 + j % 3).is_agreed) << j;
+  }
 }
 
 TEST(GhostRecall, EitherEndNoticesAnyFlipInWhatItKeeps) {

@@ -51,6 +51,39 @@ TEST(WrongBits, AFlipInGhostsThatAreBeingCodedIsFound) {
     EXPECT_THROW(send_with_flip(Moment::while_coded, byte), WrongBits) << byte;
 }
 
+// Two ranks exchange ghosts three times, and the first `forgetful` of them forget in between.
+void exchange_and_forget(Index forgetful) {
+  const Case settings = channel({4, 2, 20, 18, tanh_faces(24, 1)}, 1e-3);
+  const Layout layout =
+      Layout::even(settings.grid, 1, 2, PressureMethod::surface, Scheme::rk3_one_solve);
+  run_in_process(layout, 2, [&](Team& team) {
+    const Block block(settings.grid, team);
+    RestingSums<float> sums;
+    Halo<float> halo(block, kMostStages, settings, sums);
+    std::deque<Field<float>> arrays;
+    HaloFields<float> fields{};
+    for (Index n = 0; n <= kComponents; ++n) {
+      fields[n] = arrays.emplace_back(block.box, n).view();
+      sums.add({fields[n], block.box, {}, kMostStages, "a field"});
+    }
+    for (Index time = 0; time < 3; ++time) {
+      halo.send(fields, [&](Index j, Range rows) {
+        for (Index k = rows.begin; k < rows.end; ++k)
+          for (Index i = 0; i < settings.grid.nx; ++i)
+            fields[kU](j, k, i) = static_cast<float>(std::sin(i * i + j * k + 0.1 * time));
+      });
+      halo.receive(fields);
+      if (time == 1 && team.rank().value < forgetful) halo.forget_messages();
+    }
+  });
+}
+
+TEST(WrongBits, GhostsThatWereCodedFromAnotherPastAreRefused) {
+  EXPECT_NO_THROW(exchange_and_forget(0));
+  EXPECT_NO_THROW(exchange_and_forget(2));
+  EXPECT_THROW(exchange_and_forget(1), MeshBroken);
+}
+
 // Expected to fail.
 TEST(WrongBits, KnownIssueAFlipBetweenOneCheckAndTheNextSumIsFound) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THROW(send_with_flip(Moment::as_sent), WrongBits),
