@@ -1,5 +1,7 @@
 #include "cluster/worker/relay.hpp"
 
+#include "cluster/protocol/flat.hpp"
+
 namespace millrace::inline worker {
 namespace {
 
@@ -7,6 +9,11 @@ namespace {
 // leader of a large cluster has less time to spare, so at the top they grow with the period.
 constexpr double kGatherSeconds = 0.15;
 constexpr double kUrgentGapSeconds = 0.02;
+
+bool has_had_orders(const Summary& summary, Index term) {
+  const Report* const own = summary.own_report();
+  return own != nullptr && !own->is_lease && unflatten<Heartbeat>(own->body).term == term;
+}
 
 }  // namespace
 
@@ -19,6 +26,10 @@ void Relay::say(const NodeName& child, BulletinKind kind, Index session) {
 void Relay::on_summary(double now, Summary summary) {
   if (summary.leader != common_.leader())
     return say(summary.sender, BulletinKind::restart, summary.session);
+  // The leader has named this relay for what its last process was. This one may have returned to a
+  // place below the sender, and each would wait for the other.
+  if (common_.is_listening && has_had_orders(summary, common_.term))
+    return say(summary.sender, BulletinKind::summons, summary.session);
   Child& child = children_[summary.sender];
   const Feed::Hearing hearing = child.feed.hear(now, summary);
   if (hearing == Feed::Hearing::stale) return;
@@ -48,6 +59,7 @@ void Relay::restart() {
 
 void Relay::follow(const Common& common) {
   common_ = common;
+  common_.is_listening = true;  // as far as it knows, until it has had orders
   restart();
 }
 

@@ -103,6 +103,14 @@ TEST_F(LargeLastingTree, AWorkerThatRestartsAloneIsHeardAgain) {
   expect_all_heard();
 }
 
+// The first to call are given relays that have returned to places below them.
+TEST_F(LargeLastingTree, WorkersThatAllRestartUnderOneLeaderFormNoRing) {
+  for (auto& [name, machine] : world.machines.all) world.machines.start(machine);
+  world.run_for(4);  // they are summoned one level at a time
+  for (const auto& [name, machine] : world.machines.all) ASSERT_GT(machine.term, 0) << name;
+  expect_all_heard();
+}
+
 TEST(TreeShape, DoesNotGrowDeeperFromLeaderToLeader) {
   leader::TreeShape shape(2);
   shape.add("0");
