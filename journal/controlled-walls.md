@@ -53,6 +53,14 @@ The shipped wave was first one of 0.05 that ran upstream at twice the bulk veloc
 The reference first differed by up to 5e-3 beside a wall that blows, but only where a wall had a table in time. It bends the ghost so that diffusion delivers the table's integral,
 and then blew that bent value in. The solver blows in the table's own value. That pair is therefore not held to the reference.
 
+## What a second look found
+
+- **A wave passed for turbulence.** The verdict takes any v for eddies, unless obstacles may explain it. So a flow that had turned laminar under a wave was not called laminar. A wave now counts as an obstacle.
+- A local average that is not by the wave's phases did not say that its stresses include the wave.
+- `walls/power` of a wall that slides and blows had only the sliding's part. It is now absent, and the rows' `wall_power` has both.
+
+Of 149 random flips in a job with opposition control, a precursor and a turbine, 20 were caught and 129 were harmless.
+
 ## Left out
 
 - Budgets, quadrants and vorticity in the two cells beside a wall that blows. Their sums take v there for 0, so they are withheld.

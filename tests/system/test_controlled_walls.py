@@ -1,5 +1,7 @@
 """Walls along which the fluid slips, and walls through which it is blown."""
 
+import re
+
 import h5py
 import numpy as np
 import pytest
@@ -81,6 +83,28 @@ def test_the_budgets_of_a_steady_flow_close_up_to_a_wall_that_slips(case, tmp_pa
         residual, loss = arrays_of(tmp_path / "out/statistics.h5", f"budgets/{stress}/residual",
                                    f"budgets/{stress}/dissipation")
         assert np.abs(residual / loss).max() < 0.01, stress
+
+
+def test_a_wave_is_not_taken_for_turbulence(case, tmp_path):
+    file = case(grid={"size": [2 * np.pi, 2.0, 1.0], "cells": [16, 16, 4], "stretch": 1.0},
+                walls={"transpiration": {"amplitude": 0.02, "period": 3.0, "wavenumber": 1.0}},
+                flow={"re_bulk": 900}, time={"end_time": 900.0},
+                statistics={"averages": [{"keep": ["x"]}]})
+    millrace("run", file, "--out", tmp_path / "out")
+    summary = (tmp_path / "out/summary.json").read_text()
+    assert "the turbulence has died away, and the flow is laminar" in summary
+    assert "Its stresses include the walls' transpiration" in summary
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/plan-misses-the-steps-of-a-wave.md")
+def test_plan_foresees_the_steps_of_a_strong_wave(case, tmp_path):
+    file = case(grid={"size": [2 * np.pi, 2.0, 1.0], "cells": [32, 48, 4], "stretch": 2.4},
+                walls={"transpiration": {"amplitude": 0.3, "period": 3.0, "wavenumber": -1.0}},
+                flow={"re_bulk": 300}, initial={"kind": "laminar"}, time={"end_time": 1.0})
+    expected = float(re.search(r"steps of dt ([\d.e-]+)", millrace("plan", file).stdout)[1])
+    millrace("run", file, "--out", tmp_path / "out")
+    assert float(read_rows(tmp_path / "out")[-1]["dt"]) > expected / 4
 
 
 def test_the_study_runs_on_a_small_grid(tmp_path):

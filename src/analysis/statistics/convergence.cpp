@@ -18,6 +18,7 @@
 #include "case/ambient.hpp"
 #include "case/extremes.hpp"
 #include "case/relief.hpp"
+#include "case/walls/wall_facts.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -78,8 +79,10 @@ bool asks_for_laminar_flow(const Case& held) {
   return held.initial.kind == StartKind::laminar || (slow && convective_speed(held) == 0);
 }
 
+// They give a laminar flow some v. A wave of blowing is one.
 bool has_obstacles(const Case& settings) {
-  return relief_of(settings).exists() || terms::traits_of(settings).takes_momentum;
+  return relief_of(settings).exists() || terms::traits_of(settings).takes_momentum ||
+         (blows(settings, kLowerWall) && !blows_by_feedback(settings));
 }
 
 class Judge {

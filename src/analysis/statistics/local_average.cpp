@@ -8,6 +8,7 @@
 #include "analysis/statistics/scalar_quantities.hpp"
 #include "analysis/statistics/withheld.hpp"
 #include "case/ambient.hpp"
+#include "case/walls/wall_facts.hpp"
 
 namespace millrace::inline analysis {
 namespace {
@@ -301,12 +302,13 @@ std::string LocalAverage::verdict() const {
   const Shortfall lack = shortfall();
   std::string text = lack.fault.empty() ? "Converged." : text_of(lack);
   const AverageSettings& wanted = shape_.wanted;
-  if (const auto& wave = settings_.walls.oscillation) {
+  if (const auto wave = sine_on_walls(settings_)) {
     constexpr double kUnmoved = 1e-6;
     const bool stands = wanted.keeps_x && total_.last_time < kUnmoved * wave->period;
     if (!stands && (wanted.phases == 1 || wanted.period != wave->period))
       text +=
-          " Its stresses include the walls' oscillation, since it is not by the phases of that.";
+          fmt::format(" Its stresses include the walls' {}, since it is not by the phases of that.",
+                      settings_.walls.oscillation ? "oscillation" : "transpiration");
   }
   if (shape_.mixes_phases(settings_) && !follows_pulsation())
     text.append(" ").append(kBecauseOfMixing);

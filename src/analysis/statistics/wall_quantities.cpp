@@ -83,8 +83,8 @@ void add_wall_quantities(const Averages& averages, const Case& settings,
     add("veer", {}, [&](auto side) { return veer_of(steady[side], settings); });
     quantities.back().is_angle = true;
   }
-  // The mean power of walls that change is no product of means.
-  if (!has_moving_walls(settings) || averages.walls_change) return;
+  // The mean power of walls that change, or blow, is no product of means.
+  if (!has_moving_walls(settings) || averages.walls_change || blows(settings, kLowerWall)) return;
   // A canopy slides with its wall, and a map does not. The sums do not tell the two apart.
   const bool has_maps =
       !terms::wall_survey_of(settings).covers.empty() || averages.regime.old_drags.has_any();

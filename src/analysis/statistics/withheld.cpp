@@ -31,8 +31,7 @@ constexpr const char* kBecauseOfEntry =
     "A table [[statistics.averages]] that keeps x gives its statistics.";
 constexpr const char* kBecauseOfBlowing =
     "It is withheld in the two cells beside a wall that blows, where its sums take v on the wall "
-    "for "
-    "0.";
+    "for 0.";
 
 bool needs_wall_stress(const std::string& name) {
   static const std::regex kNeeds(
