@@ -25,13 +25,12 @@ void TileResults<Real>::once_final(int stage, Index j) {
     const BendSheets<Real> bends{own.older_of(stage)[j], own.level(stage)[j],
                                  own.level(stage + 1)[j], bend_on_first(second),
                                  bend_on_third(second)};
+    const Gaps gaps = tables.unbent.from(sheets_.tile.z.begin, sheets_.tile.x.begin);
     if (own.scalar != nullptr)
-      measure_bend(bends, tables.spacings[j], rows, own.scalar->bends.of(sheets_.tile, j));
+      measure_bend(bends, tables.spacings[j], rows, gaps, own.scalar->bends.of(sheets_.tile, j));
     else
       sum_bends(bends, tables.mean_bends[j], sheets_.pressures(j), tables.pressure_scale,
-                tables.spacings[j], rows,
-                tables.unbent.from(sheets_.tile.z.begin, sheets_.tile.x.begin),
-                tables.bends.of(sheets_.tile, j));
+                tables.spacings[j], rows, gaps, tables.bends.of(sheets_.tile, j));
     own.older_of(stage).unpin(j, rows);
     own.level(stage).unpin(j, rows);
   }

@@ -179,9 +179,9 @@ const SweepTotals& Totals::finish(const SweepTables& tables) {
   if (sweep.measures) finish_measures(tables);
   if (sweep.delivers) finish_planes(tables);
   if (!sweep.stages.empty() && sweep.stages.back().has_older()) {
-    totals_.peaks.scalar_error = worst_scalar_error(sweep.time, sweep.stages.back().dt);
     const Index counted =
         (block_.grid.nx - tables.unbent.x.cells) * (block_.grid.nz - tables.unbent.z.cells);
+    totals_.peaks.scalar_error = worst_scalar_error(sweep.time, sweep.stages.back().dt, counted);
     const auto mean_of = [&](double bends) {
       return static_cast<double>(tables.bend_stride) * bends /
              (height_of(block_.grid) * static_cast<double>(counted));
@@ -325,9 +325,9 @@ void Totals::finish_planes(const SweepTables& tables) {
 // over a plane makes no gradients, and does not count. In a stable fluid, the stages' guess of the
 // pressure also feeds the waves, by up to (N dt)^2 (omega dt)^2 of their variance. Both are set
 // against what diffusion takes in x and z, and the error of a faint bend is always allowed.
-double Totals::worst_scalar_error(double time, double dt) const {
+double Totals::worst_scalar_error(double time, double dt, Index counted) const {
   const Grid& grid = block_.grid;
-  const double share = 1 / static_cast<double>(grid.nx * grid.nz);
+  const double share = 1 / static_cast<double>(counted);
   const bool mixed = settings_.solver.precision == Precision::mixed;
   const double stream = totals_.peaks.mean_speed;
   const double stirring = std::max(stirring_, mixed ? kStirringOfRounding * stream : 0);

@@ -72,7 +72,7 @@ class Totals {
   void finish_measures(const SweepTables& tables);
   void measure_walls(const SweepTables& tables, Measures& measures);
   void finish_planes(const SweepTables& tables);
-  double worst_scalar_error(double time, double dt) const;
+  double worst_scalar_error(double time, double dt, Index counted) const;
   std::uint64_t digest() const;
   double* job() { return &values_[plane_sums_ * block_.grid.ny()]; }
 

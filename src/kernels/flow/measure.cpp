@@ -4,6 +4,7 @@
 #define HWY_TARGET_INCLUDE "kernels/flow/measure.cpp"
 #include <hwy/foreach_target.h>
 // foreach_target.h comes first.
+#include "kernels/flow/gaps-inl.hpp"
 #include "kernels/flow/sheets-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
@@ -105,19 +106,12 @@ HWY_FLATTEN void sum_bends(const BendSheets<Real>& velocity, Horizontal of_mean,
   const Vector<Real> v_height = all(spacing.per_dy / spacing.per_gap);
   const auto squared = [&](Vector<Real> u, Vector<Real> v, Vector<Real> w)
                            HWY_ATTR { return multiply_add(v_height * v, v, squares(u, w)); };
-  const Index into_gap = wrap(-gaps.x.first, gaps.x.period);
-  const auto counted = [&](Index i, Vector<Real> value) HWY_ATTR {
-    if (gaps.x.cells == 0) return value;
-    const Vector<Real> place = hn::Iota(LanesOf<Real>(), static_cast<Real>(into_gap + i));
-    const Vector<Real> again = place - all(gaps.x.period);
-    return hn::IfThenZeroElse(hn::IfThenElse(again < all(0), place, again) < all(gaps.x.cells),
-                              value);
-  };
+  const Counted<Real> counted(gaps);
   for_each_group(own, [&](Range rows, Index group) HWY_ATTR {
     LineSum<Real> of_velocity;
     LineSum<Real> of_pressure;
     for (Index k = rows.begin; k < rows.end; ++k) {
-      if (gaps.z.cells > 0 && gaps.z.holds(k)) continue;
+      if (!counted.has_row(k)) continue;
       const RowPlaces row = own.around(k);
       along_line<Real>(own.cells.size(), [&](Index i, auto inside) MILLRACE_INLINED {
         const auto change = [&](Shift shift) HWY_ATTR {

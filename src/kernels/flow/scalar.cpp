@@ -6,6 +6,7 @@
 #define HWY_TARGET_INCLUDE "kernels/flow/scalar.cpp"
 #include <hwy/foreach_target.h>
 // foreach_target.h comes first.
+#include "kernels/flow/gaps-inl.hpp"
 #include "kernels/flow/sheets-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
@@ -105,24 +106,26 @@ HWY_FLATTEN void sum_scalar_drift(const ScalarSheets<Real>& given, const Momentu
 
 template <class Real>
 HWY_FLATTEN void measure_bend(const BendSheets<Real>& given, const Spacing& spacing, Patch own,
-                              ScalarBend* groups) {
+                              const Gaps& gaps, ScalarBend* groups) {
   const BendSheets<Real> sheets = given;
+  const Counted<Real> counted(gaps);
   const Triple<Real> per_length = per_cell_length<Real>(spacing);
   for_each_group(own, [&](Range rows, Index group) HWY_ATTR {
     LineSum<Real> sum;
     LineSum<Real> squares;
     LineSum<Real> squared_gradient;
     for (Index row = rows.begin; row < rows.end; ++row) {
+      if (!counted.has_row(row)) continue;
       const RowPlaces places = own.around(row);
       const Real* second = sheets.second + places.here;
       along_line<Real>(own.cells.size(), [&](Index i, auto inside) HWY_ATTR {
         const Vector<Real> here = load(second + i);
-        const Vector<Real> bend = inside(bend_at(sheets, 0, places.here + i));
+        const Vector<Real> bend = inside(counted(i, bend_at(sheets, 0, places.here + i)));
         const Vector<Real> in_x = per_length[kU] * (here - load(second + i - 1));
         const Vector<Real> in_z = per_length[kW] * (here - load(sheets.second + places.behind + i));
         sum.add(bend);
         squares.add_product(bend, bend);
-        squared_gradient.add(inside(multiply_add(in_x, in_x, in_z * in_z)));
+        squared_gradient.add(inside(counted(i, multiply_add(in_x, in_x, in_z * in_z))));
       });
     }
     groups[group] = {sum.total(), squares.total(), squared_gradient.total()};
@@ -196,8 +199,8 @@ MILLRACE_IN_BOTH_PRECISIONS(sum_scalar_drift);
 
 template <class Real>
 void measure_bend(const BendSheets<Real>& sheets, const Spacing& spacing, Patch own,
-                  ScalarBend* groups) {
-  MILLRACE_CHOSEN(measure_bend<Real>)(sheets, spacing, own, groups);
+                  const Gaps& gaps, ScalarBend* groups) {
+  MILLRACE_CHOSEN(measure_bend<Real>)(sheets, spacing, own, gaps, groups);
 }
 MILLRACE_IN_BOTH_PRECISIONS(measure_bend);
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/bit_sum.hpp"
+#include "grid/gap.hpp"
 #include "kernels/flow/momentum.hpp"
 
 namespace millrace::inline kernels {
@@ -52,10 +53,10 @@ struct ScalarBend {
   }
 };
 
-// Reads `second` one cell back in x and z.
+// Leaves out the gaps. Reads `second` one cell back in x and z.
 template <class Real>
 void measure_bend(const BendSheets<Real>& sheets, const Spacing& spacing, Patch own,
-                  ScalarBend* groups);
+                  const Gaps& gaps, ScalarBend* groups);
 
 struct ScalarSurvey {
   double sum = 0;
