@@ -133,12 +133,32 @@ The laws' `"mean"` has the usual viscosity again. With their gradient of 0.5 it 
 That profile crosses 1.25 cells of a lagging grid in a step, and half that gradient still missed by 2.3e-3. The pair now has a quarter of it. The figures above this section are from before this change.
 A step with a precursor, on 192 x 96 x 64 cells, took 69, 69 and 62 ms of processor time against 66, 59 and 63 before. With a fringe over nearly all the box it took 69, 68 and 83, against 68, 75 and 79. The machine was busy.
 
+## The mean gradient rang too
+
+That weaker law hid a wrong number. In its case, whose two fringes cover most of the box, the rows' `pressure_gradient` ran 1080, 847, 262, -322, -595, -470, -97, 259,
+and still swung by 50 after 25 steps. The box's mean share is no small factor there. The force's error rang as the pressure's had, and moved the flow rate's whole change in and out of the fringe.
+
+The blend now leaves out the guess of the mean gradient as well. The same rows run 480, 132, 59, 29, 14, 5.6, 0.7, and then go once through -6.6 to 0.5. A `"mean"` has no stages, so it counts as having
+taken the gradient that keeps it (`lasting_force`). With 0 in its place, a laminar flow would not stay equal to its profile. Leaving out only the guess's extrapolation needs no such number, but was
+rejected on paper: the error would still fall only by the mean share in a step.
+
+| A branch's miss, at the full gradient | dt 0.0125 | Half of that | An eighth |
+| --- | --- | --- | --- |
+| Before | 0.14 | 2.8e-4 | |
+| Now | 1.7e-3 | 1.5e-4 | 2e-6 |
+
+What is left is probably any branch's first step, which has no older pressure. That fixed step is several times the default, and differs from an eighth of itself by about 0.3.
+The law allows 5e-4, so its pair has half the gradient, where it had a quarter.
+
+## A scalar's error in the fringe
+
+A laminar flow with heated walls and a scalar that enters cold took 359 steps, where a periodic one took 62. `settling_rate` was blamed, wrongly. The scalar's error estimate, unlike
+the velocity's, still counted the fringe's cells, where the blend empties the wall's cell in every step. Both now leave them out. On 48 x 24 x 4 cells at a bulk Reynolds number of 200, the steps to time 30
+fell from 682 to 291, against 168 in a periodic box. The mean scalar's distance from that at a step of 0.01 rose from 1.1e-4 to 3.6e-4, in seven columns of cells, of which the worst was beside the fringe.
+
 ## Left out, and open
 
 - `rk3` is refused. So are averages along a fringe, and a changing drive with `"mean"`.
-- A laminar flow with heated walls and a scalar that enters cold took 359 steps, where a periodic one took 62. A turbulent one took 197 against 192.
-  `settling_rate` was blamed, wrongly: in a like case it allowed 0.051, and the step was 0.0109, or just the sixteenth of the periodic one at which `rate_for_errors` is capped.
-  The velocity was steady, so the scalar's error sets it. That, unlike the velocity's, still counts the fringe's cells, where the blend empties the wall's cell in every step. No cure was tried.
 - The two flows send their own messages. Sharing them would save latency on a large cluster, where none of this has been timed.
 - The fringe's work is not measured, so the box's own energy residual cannot be told from it.
 - `plan` judges the grid by the inflow's friction, though a forest in the box may need finer cells.

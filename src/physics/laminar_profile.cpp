@@ -109,9 +109,9 @@ Profile solve_linear(const Case& settings, const std::vector<Damping>& damping, 
   return solve_with_mirrors_of_u(settings, damping, force, added);
 }
 
-Profile solve_driven(const Case& settings, const std::vector<Damping>& damping) {
+double driving_force(const Case& settings, const std::vector<Damping>& damping) {
   const FlowSettings& flow = settings.flow;
-  if (!flow.bulk_velocity) return solve_linear(settings, damping, *flow.pressure_gradient);
+  if (!flow.bulk_velocity) return *flow.pressure_gradient;
   const auto bulk_at = [&](double force) {
     const Profile z = solve_linear(settings, damping, force);
     double sum = 0;
@@ -119,22 +119,19 @@ Profile solve_driven(const Case& settings, const std::vector<Damping>& damping) 
     return sum / height_of(settings.grid) + flow.frame_velocity;
   };
   const double unforced = bulk_at(0);
-  return solve_linear(settings, damping,
-                      (bulk_velocity_at(settings, 0) - unforced) / (bulk_at(1) - unforced));
+  return (bulk_velocity_at(settings, 0) - unforced) / (bulk_at(1) - unforced);
 }
 
-}  // namespace
-
-bool has_level_drag(const Case& settings) {
-  return terms::Canopy::acts(settings) || !level_maps(settings).empty();
+Profile solve_driven(const Case& settings, const std::vector<Damping>& damping) {
+  return solve_linear(settings, damping, driving_force(settings, damping));
 }
 
-std::vector<InPlane> laminar_profile(const Case& settings) {
+std::vector<Damping> steady_damping(const Case& settings) {
   const std::vector<LevelMap> maps = level_maps(settings);
   const terms::Canopy canopy(settings);
   std::vector<Damping> damping(settings.grid.ny());
-  Profile z = solve_driven(settings, damping);
   for (int iteration = 0; iteration < kIterations && has_level_drag(settings); ++iteration) {
+    const Profile z = solve_driven(settings, damping);
     for (Index j = 0; j < settings.grid.ny(); ++j) {
       const double u = z[j].real() - canopy.velocity(0).u;
       const double w = z[j].imag() - canopy.velocity(0).w;
@@ -145,12 +142,25 @@ std::vector<InPlane> laminar_profile(const Case& settings) {
         of_maps += factor * map->at(j, 0, 0) * (is_linear ? 1 : speed);
       of_maps /= 2;
     }
-    z = solve_driven(settings, damping);
   }
+  return damping;
+}
+
+}  // namespace
+
+bool has_level_drag(const Case& settings) {
+  return terms::Canopy::acts(settings) || !level_maps(settings).empty();
+}
+
+std::vector<InPlane> laminar_profile(const Case& settings) {
   std::vector<InPlane> profile;
-  for (const auto& value : z)
+  for (const auto& value : solve_driven(settings, steady_damping(settings)))
     profile.push_back({value.real() + settings.flow.frame_velocity, value.imag()});
   return profile;
+}
+
+double laminar_force(const Case& settings) {
+  return driving_force(settings, steady_damping(settings));
 }
 
 }  // namespace millrace::inline physics

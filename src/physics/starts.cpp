@@ -224,6 +224,14 @@ std::vector<InPlane> lasting_profile(const Case& settings) {
   return starts_turbulent(settings) ? profile_of(settings, true) : start_profile(settings);
 }
 
+double lasting_force(const Case& settings) {
+  const FlowSettings& flow = settings.flow;
+  if (!flow.bulk_velocity || flow.viscosity == 0) return flow.pressure_gradient.value_or(0);
+  if (!starts_turbulent(settings)) return laminar_force(settings);
+  const double friction = flow.expected_friction_velocity, through = through_flow(settings)[0];
+  return through == 0 ? 0 : std::copysign(friction * friction, through);
+}
+
 bool starts_turbulent(const Case& settings) {
   const StartKind kind = settings.initial.kind;
   return kind != StartKind::rest && kind != StartKind::laminar &&

@@ -15,6 +15,8 @@ void fill_disturbance(const Case& settings, const VelocityOf<Real>& velocity);
 
 // The profile that such a start tends to, for an inflow that keeps it.
 std::vector<InPlane> lasting_profile(const Case& settings);
+// The -dp/dx that would keep it so. Under a flow rate, only a laminar one's is exact.
+double lasting_force(const Case& settings);
 
 // Whether the start is, or soon turns, turbulent.
 bool starts_turbulent(const Case& settings);

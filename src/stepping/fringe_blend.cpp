@@ -86,7 +86,7 @@ std::uint64_t FringeBlend<Real>::digest() const {
 template <class Real>
 auto FringeBlend<Real>::fields_in(const Prediction<Real>& prediction,
                                   const PressureGaps<Real>& gaps, Index j) const -> Fields {
-  const auto [targets, origins, means, pressures] = inflow_.predicted();
+  const auto [targets, origins, means, pressures, force] = inflow_.predicted();
   const SweepTables& own = prediction.tables;
   Fields fields;
   for (Index n = 0; n < means.fields(); ++n)
@@ -105,6 +105,7 @@ auto FringeBlend<Real>::fields_in(const Prediction<Real>& prediction,
     return Push<Real>{gaps.plane(face - 1), gaps.plane(face), stride,
                       prediction.step / grid.gap(face)};
   };
+  fields[kU].offset += along * (guessed_force(own.plan) - force);
   fields[kU].push = {here - 1, here, stride, along / grid.dx()};
   fields[kV].push = in_y(j);
   fields[kV].push_above = in_y(j + 1);

@@ -1,8 +1,9 @@
 // Blends a step's prediction into the inflow's, within the fringe. Neither has been projected yet,
 // so both have their far faces, and a flow that equals its inflow keeps every bit.
 //
-// Both count as they would be without their guesses of the pressure. A blend that damped the guess
-// would leave most of its error for the next step, where it would ring (journal/inflow.md).
+// Both count as they would be without their guesses of the pressure, and of its mean gradient. A
+// blend that damped a guess would leave most of its error for the next step, where it would ring
+// (journal/inflow.md).
 #pragma once
 
 #include "kernels/flow/blend.hpp"
@@ -10,6 +11,13 @@
 #include "stepping/pressure_gaps.hpp"
 
 namespace millrace::inline stepping {
+
+// The mean -dp/dx of a whole step's stages.
+inline double guessed_force(const SweepPlan& plan) {
+  double force = 0;
+  for (const StageTask& task : plan.stages) force += task.stage.share * task.force;
+  return force;
+}
 
 template <class Real>
 class Inflow {
@@ -21,6 +29,7 @@ class Inflow {
     const FieldsOf<Real>& fields;
     const MeanFlow &origins, &means;
     LastPressures<Real> pressures;
+    double force;  // the -dp/dx that the stages took
   };
   virtual Predicted predicted() const = 0;
   // After the last projection that it has finished.

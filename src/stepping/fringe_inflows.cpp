@@ -9,7 +9,8 @@ template <class Real>
 MeanInflow<Real>::MeanInflow(const Case& ambient, const Block& block)
     : line_(std::vector<Real>(block.box.x.size() + 4 * kVectorValues<Real>)),
       origins_(kComponents + std::ssize(ambient.scalars), ambient.grid.ny()),
-      means_(origins_) {
+      means_(origins_),
+      force_(lasting_force(ambient)) {
   // Nothing writes through them.
   zeros_.fill({const_cast<Real*>(line_.data()) + kVectorValues<Real>, block.box});
   const Index ny = ambient.grid.ny();

@@ -1,6 +1,7 @@
 // The two kinds of flow that a fringe can bring in.
 #pragma once
 
+#include "base/constant.hpp"
 #include "stepping/fringe_blend.hpp"
 #include "stepping/integrator.hpp"
 
@@ -15,7 +16,7 @@ class Precursor final : public Inflow<Real> {
   typename Inflow<Real>::Predicted predicted() const override {
     const SweepTables& tables = integrator.stepper().tables();
     return {integrator.stepper().predicted_fields(), tables.origins, tables.last_means(),
-            integrator.pressures()};
+            integrator.pressures(), guessed_force(tables.plan)};
   }
   const MeanFlow& means() const override { return integrator.means(); }
   double variance(Index scalar, Index j) const override {
@@ -32,7 +33,7 @@ class MeanInflow final : public Inflow<Real> {
   MeanInflow(const Case& ambient, const Block& block);
 
   typename Inflow<Real>::Predicted predicted() const override {
-    return {zeros_, origins_, means_, {zeros_[0], zeros_[0]}};
+    return {zeros_, origins_, means_, {zeros_[0], zeros_[0]}, *force_};
   }
   const MeanFlow& means() const override { return means_; }
   double variance(Index /*scalar*/, Index /*j*/) const override { return 0; }
@@ -46,6 +47,7 @@ class MeanInflow final : public Inflow<Real> {
   FieldsOf<Real> zeros_;
   MeanFlow origins_, means_;
   Table<double> pressure_;  // from plane -1
+  Constant<double> force_;
 };
 
 }  // namespace millrace::inline stepping

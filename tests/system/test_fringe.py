@@ -172,3 +172,26 @@ def test_a_branch_goes_on_as_its_parent_while_the_fringe_works_hard(case, tmp_pa
     u_after("parent", 10)
     start = {"kind": "file", "path": str(tmp_path / "parent/final.h5")}
     assert np.abs(u_after("branch", 10, initial=start) - u_after("whole", 20)).max() < 5e-4
+
+
+def test_the_pressure_gradient_does_not_ring_under_a_wide_fringe(case, tmp_path):
+    file = case(grid={"size": [4.0, 2.0, 2.0], "cells": [16, 12, 12], "stretch": 0.3},
+                flow={"viscosity": 0.01, "pressure_gradient": 0.5, "frame_velocity": 0.8},
+                inflow={"kind": "mean", "x": [2.0, 4.0], "z": [0.16, 1.54], "profile": "laminar"},
+                initial={"kind": "rest"}, time={"steps": 40, "dt": 0.0125})
+    millrace("run", file, "--out", tmp_path / "out")
+    gradients = np.array([float(row["pressure_gradient"]) for row in read_rows(tmp_path / "out")])
+    assert np.abs(gradients[20:]).max() < 0.005 * gradients[0]
+
+
+def test_a_scalar_that_the_fringe_empties_costs_few_steps(case, tmp_path):
+    def steps(name, scalar, **inflow):
+        file = case(grid={"size": [9.0, 2.0, 1.0], "cells": [48, 24, 4], "stretch": 1.0},
+                    flow={"re_bulk": 200}, initial={"kind": "laminar"}, time={"end_time": 30.0},
+                    scalars=[{"name": "heat", "bottom_value": 1.0, "top_value": 1.0, **scalar}],
+                    **inflow)
+        millrace("run", file, "--out", tmp_path / name)
+        return len(read_rows(tmp_path / name))
+
+    entering = steps("entering", {"inflow": 0.0}, inflow={"kind": "mean", "x": [6.0, 9.0]})
+    assert entering < 2 * steps("periodic", {"initial": 0.0})

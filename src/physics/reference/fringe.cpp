@@ -9,7 +9,7 @@
 namespace millrace::inline physics::reference {
 
 void blend_in(const WholeGrid& whole, const ReferenceInflow& inflow, double h,
-              const WholeField& guess, std::span<const double> weight, Level& now) {
+              const WholeField& guess, double force, std::span<const double> weight, Level& now) {
   const Case& settings = whole.settings;
   const Grid& grid = whole.grid;
   const std::vector<double> u = whole.plane_means(inflow.before[kU]),
@@ -36,7 +36,8 @@ void blend_in(const WholeGrid& whole, const ReferenceInflow& inflow, double h,
         return -h * (c == kV ? 1 : weight[cell[kV]]) * whole.grad(p, c, cell);
       };
       const double target = whole.at(inflow.predicted[c], cell) - push_of(inflow.guess);
-      return std::lerp(target + push_of(guess), whole.at(now, c, cell), left);
+      const double driven = c == kU ? h * weight[cell[kV]] * (force - inflow.force) : 0;
+      return std::lerp(target + push_of(guess) + driven, whole.at(now, c, cell), left);
     });
 }
 

@@ -25,6 +25,7 @@ struct ReferenceFlow {
   std::vector<terms::Reading> discs;  // the velocity through each turbine
   std::vector<WholeField> predicted;  // the fields after the last step's stages
   WholeField guess;                   // and the pressure that those took, without its curvature
+  double guessed_force = 0;
 };
 
 // Gives the phi with W (d2/dx2 + d2/dz2) phi + d2/dy2 phi = r.

@@ -103,6 +103,7 @@ Arrays after_reference_step_with_fringe(const Case& settings, Outcome& start, do
         fill_scalar(ambient, c - kComponents, View::packed(field.data(), settings.grid.cells()));
     }
     inflow.predicted = inflow.after = inflow.before;
+    inflow.force = lasting_force(ambient);
   } else {
     std::uint64_t bytes = 0;
     std::ranges::copy(numbers.last(sizeof bytes), writable_bytes_of(std::span(&bytes, 1)).begin());
@@ -113,6 +114,7 @@ Arrays after_reference_step_with_fringe(const Case& settings, Outcome& start, do
     take_reference_steps(ambient, precursor, {size}, long_share(own));
     inflow.predicted = precursor.predicted;
     inflow.guess = precursor.guess;
+    inflow.force = precursor.guessed_force;
     inflow.after = fields_of(precursor);
   }
   ReferenceFlow flow = saved_flow(settings, start, "", numbers);

@@ -122,8 +122,8 @@ inline constexpr std::array kFeatures = std::to_array<Feature>({
        d.set("inflow.x", "{}", d.span_in_x(0.5, 1));
        d.set("inflow.z", "{}", d.span_in_z(0.08, 0.77));
        d.set("inflow.profile", "'laminar'");
-       // The profile is then 4 times as fast as the start. A faster one needs a shorter step.
-       d.limit_gradient(0.125);
+       // The profile is then 8 times as fast as the start. A faster one needs a shorter step.
+       d.limit_gradient(0.25);
      }, kAllOrNothing},
     {"turbine", kOf<terms::Turbines>, [](Draft& d) {
        d.add("turbines", "position = {}, diameter = {}, thrust_coefficient = {}, yaw = {}",
