@@ -135,8 +135,6 @@ void FringeBlend<Real>::blend_plane(const Prediction<Real>& prediction,
   SweepTables& tables = prediction.tables;
   const Index last_row = block_.box.z.size(), last_cell = block_.box.x.size();
   DeliveredBits<Real>& gains = gains_[j] = {};
-  // Any one group of the plane's rows can take what all of them gain.
-  CellSurvey& survey = *tables.surveys.of({}, j);
   for (Index first = 0; first < last_row; first += kRowsInStrip) {
     const Range rows{first, std::min(first + kRowsInStrip, last_row)};
     const auto blend = [&](Index field, Range some_rows, Range cells) {
@@ -149,14 +147,16 @@ void FringeBlend<Real>::blend_plane(const Prediction<Real>& prediction,
           fields, {1, block_.grid.ny()}, tables.spacings[j], 1 / prediction.step,
           prediction.divergence, {j, rows, cells});
       gains.divergence += divergence.bits;
-      survey.add({.sum = {blend(kU, rows, cells).sum, blend(kW, rows, cells).sum},
-                  .largest_divergence = divergence.largest});
+      // Any one group of the plane's rows can take what all of them gain.
+      tables.surveys.add({}, j, 0,
+                         {.sum = {blend(kU, rows, cells).sum, blend(kW, rows, cells).sum},
+                          .largest_divergence = divergence.largest});
       if (with_v) blend(kV, rows, cells);
       if (cells.end == last_cell) blend(kU, rows, {last_cell, last_cell + 1});
       if (rows.end == last_row) blend(kW, {last_row, last_row + 1}, cells);
       for (ScalarTables& scalar : tables.scalars) {
         const BlendGains<Real> gained = blend(scalar.field, rows, cells);
-        scalar.surveys.of({}, j)->add({gained.sum, gained.squares});
+        scalar.surveys.add({}, j, 0, {gained.sum, gained.squares});
       }
     });
   }

@@ -51,7 +51,8 @@ template <class Real>
 void TileResults<Real>::measure_work(Index j) {
   const Patch own = sheets_.own;
   SweepTables& tables = sheets_.tables;
-  CellWork* groups = tables.work.of(sheets_.tile, j);
+  const auto writing = tables.work.of(sheets_.tile, j);
+  CellWork* const groups = writing;
   const double frame = tables.flow.frame_velocity;
   std::fill_n(groups, groups_of(own).size(), CellWork{});
   if (tables.equations.has_forces && !tables.measured_forces[j].empty()) {

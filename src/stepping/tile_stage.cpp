@@ -137,10 +137,9 @@ void TileStage<Real>::keep_means(Index j) {
       const auto made = [&](Index field) {
         return sum_term(plane, inputs, static_cast<int>(field), group_of(sheets_.own, group));
       };
-      tables.drift.of(sheets_.tile, j)[group].add({made(kU), made(kW)});
+      tables.drift.add(sheets_.tile, j, group, {made(kU), made(kW)});
       for (ScalarTables& scalar : tables.scalars)
-        scalar.drift.of(sheets_.tile, j)[group].made +=
-            task.stage.rate * task.dt * made(scalar.field);
+        scalar.drift.add(sheets_.tile, j, group, {task.stage.rate * task.dt * made(scalar.field)});
     }
   }
 }

@@ -1,9 +1,14 @@
 // How a block is cut into tiles, and the sums that are gathered over them.
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <numeric>
 #include <vector>
 
+#include "base/bit_sum.hpp"
 #include "base/table.hpp"
+#include "base/wrong_bits.hpp"
 #include "stepping/block.hpp"
 
 namespace millrace::inline stepping {
@@ -32,26 +37,68 @@ struct Tiling {
   Index largest_sheet = 0;  // the most values that a tile has in a slot
 };
 
-// A T for each group of rows in each plane of a block. After a plane's groups come those of a
-// strip, which count for nothing.
+// A T, which is made of doubles, for each group of rows in each plane of a block. After a plane's
+// groups come those of a strip, which count for nothing. They wait for most of a sweep, so each has
+// the sum of its bits beside it.
 template <class T>
 class GroupSums {
  public:
-  GroupSums(const Tiling& tiling, Index ny) : groups_(tiling.groups), values_(stride() * ny) {}
+  // One tile's groups in one plane, which are to be written while this lives.
+  class Writing {
+   public:
+    Writing(T* values, BitSum<double>* sums, Index count)
+        : values_(values), sums_(sums), count_(count) {}
+    Writing(const Writing&) = delete;
+    Writing& operator=(const Writing&) = delete;
+    ~Writing() { std::transform(values_, values_ + count_, sums_, sum_of); }
 
-  T* of(const Tile& tile, Index j) { return &values_[j * stride() + tile.first_group]; }
+    // NOLINTNEXTLINE(google-explicit-constructor)
+    operator T*() const { return values_; }
 
+   private:
+    T* values_;
+    BitSum<double>* sums_;
+    Index count_;
+  };
+
+  GroupSums(const Tiling& tiling, Index ny)
+      : groups_(tiling.groups), values_(stride() * ny), sums_(values_.size(), sum_of(T{})) {}
+
+  Writing of(const Tile& tile, Index j) {
+    const Index first = j * stride() + tile.first_group;
+    return {&values_[first], &sums_[first], ceil_div(tile.z.size(), kRowsInGroup)};
+  }
+
+  // A flip from before stays a difference between the group and its sum.
+  void add(const Tile& tile, Index j, Index group, const T& more) {
+    const Index place = j * stride() + tile.first_group + group;
+    sums_[place] -= sum_of(values_[place]);
+    values_[place].add(more);
+    sums_[place] += sum_of(values_[place]);
+  }
+
+  // Throws WrongBits if a group has changed since it was written.
   T total(Index j) const {
     T sum;
-    for (Index group = 0; group < groups_; ++group) sum.add(values_[j * stride() + group]);
+    BitSum<double> change = 0;
+    for (Index place = j * stride(); place < j * stride() + groups_; ++place) {
+      sum.add(values_[place]);
+      change += sum_of(values_[place]) - sums_[place];
+    }
+    require_same_sum(change, 0, "the partial sums of a step");
     return sum;
   }
 
  private:
+  static BitSum<double> sum_of(const T& value) {
+    const auto words = std::bit_cast<std::array<BitSum<double>, sizeof(T) / sizeof(double)>>(value);
+    return std::accumulate(words.begin(), words.end(), BitSum<double>{0});
+  }
   Index stride() const { return groups_ + kMostRowsOfStrip / kRowsInGroup; }
 
   Index groups_;
   std::vector<T> values_;
+  std::vector<BitSum<double>> sums_;
 };
 
 }  // namespace millrace::inline stepping

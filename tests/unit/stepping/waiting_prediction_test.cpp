@@ -8,18 +8,24 @@
 namespace millrace {
 namespace {
 
-// It only learns where the solve leaves its solution.
+using Strike = std::function<void(SweepTables&)>;
+
+// It learns where the solve leaves its solution.
 struct Onlooker final : Amendment<double> {
-  void amend(const Prediction<double>& prediction) override { phi = prediction.divergence; }
+  void amend(const Prediction<double>& prediction) override {
+    phi = prediction.divergence;
+    if (strike) strike(prediction.tables);
+  }
   double shift(const SweepTables&, MeanFlow&) const override { return 0; }
   double reach(Index, std::span<const ScalarPlane>) const override { return 0; }
 
   View phi;
+  Strike strike;
 };
 
 using Target = std::function<const double&(const View& phi, const SweepTotals& totals)>;
 
-void step_with_a_flip(PressureMethod method, const Target& target) {
+void step_with_a_flip(PressureMethod method, const Target& target, const Strike& strike = {}) {
   const Case settings = parse_case(R"(
       grid = {size = [5, 2, 3], cells = [21, 12, 14], stretch = 1.5}
       flow.re_bulk = 2800
@@ -31,6 +37,7 @@ void step_with_a_flip(PressureMethod method, const Target& target) {
                    Integrator<double> flow(settings, team);
                    start_built_in(flow);
                    Onlooker onlooker;
+                   if (team.rank() == Rank(1)) onlooker.strike = strike;
                    const double dt = flow.begin_step(0, std::nullopt);
                    ASSERT_TRUE(flow.try_step(dt, &onlooker));
                    std::optional<FlippedBit> flipped;
@@ -56,13 +63,30 @@ TEST(WaitingPrediction, AFlipInAnyGhostOfTheSolutionIsFound) {
 }
 
 TEST(WaitingPrediction, AFlipInItsTotalsIsFound) {
-  const std::vector<Target> targets{[](auto&, auto& totals) -> auto& {return totals.gathered[3].u;
+  for (const int which : {0, 1, 2}) {
+    const auto total = [which](const View&, const SweepTotals& totals) -> const double& {
+      return *std::array{&totals.gathered[3].u, &totals.drift[3].w,
+                         &totals.scalars[0][3].gathered}[which];
+    };
+    EXPECT_THROW(step_with_a_flip(PressureMethod::surface, total), WrongBits) << which;
+  }
 }
-, [](auto&, auto& totals) -> auto& { return totals.drift[3].w; }
-, [](auto&, auto& totals) -> auto& { return totals.scalars[0][3].gathered; }
-};
-for (const Target& target : targets)
-  EXPECT_THROW(step_with_a_flip(PressureMethod::surface, target), WrongBits);
+
+// The flip comes between the sweep and the adding up, and a fringe then adds to that group.
+TEST(WaitingPrediction, AFlipInASweepsPartialSumsIsFound) {
+  for (const int which : {0, 1, 2, 3}) {
+    const auto strike = [&](SweepTables& tables) {
+      const auto first = []<class T>(GroupSums<T>& sums) -> T& { return *sums.of({}, 3); };
+      double& value = *std::array{&first(tables.surveys).sum.u, &first(tables.drift).w,
+                                  &first(tables.scalars[0].surveys).squares,
+                                  &first(tables.scalars[0].bends).sum}[which];
+      value = std::bit_cast<double>(bits_of(value) ^ 1U);
+      tables.surveys.add({}, 3, 0, {.lag = 1});
+    };
+    EXPECT_THAT([&] { step_with_a_flip(PressureMethod::surface, {}, strike); },
+                testing::ThrowsMessage<WrongBits>(testing::HasSubstr("partial sums")))
+        << which;
+  }
 }
 
 }  // namespace
