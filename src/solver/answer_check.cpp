@@ -16,7 +16,9 @@ double points_of_a_thread(const Grid& grid, const Team& team) {
 }
 
 // A fault may as well spoil the run so badly that one of its own checks fails.
-std::optional<std::uint64_t> present_answer() try { return known_answer(); } catch (const BlowUp&) {
+std::optional<std::uint32_t> present_answer(Precision precision) try {
+  return known_answer(precision);
+} catch (const BlowUp&) {
   return std::nullopt;
 } catch (const WrongBits&) {
   return std::nullopt;
@@ -26,7 +28,9 @@ std::optional<std::uint64_t> present_answer() try { return known_answer(); } cat
 
 AnswerCheck::AnswerCheck(const SolverLaunch& launch, Team& team)
     : profile_(team.profile),
-      answer_(launch.known_answer ? *launch.known_answer : known_answer()),
+      precision_(launch.assignment.settings.solver.precision),
+      answer_(launch.known_answer ? answer_among(*launch.known_answer, precision_)
+                                  : known_answer(precision_)),
       period_(period_for(
           kPointsOfKnownAnswer / points_of_a_thread(launch.assignment.settings.grid, team),
           kShareOfTime)) {}
@@ -37,7 +41,8 @@ void AnswerCheck::after_step(Step step) const {
 
 void AnswerCheck::verify() const {
   const Profile::Phase phase(profile_, "checks");
-  if (present_answer() != answer_) throw WrongBits("its arithmetic: a known answer came out wrong");
+  if (present_answer(precision_) != answer_)
+    throw WrongBits("its arithmetic: a known answer came out wrong");
 }
 
 }  // namespace millrace::inline solver

@@ -18,7 +18,8 @@ class AnswerCheck {
 
  private:
   Profile& profile_;
-  std::uint64_t answer_;
+  Precision precision_;
+  std::uint32_t answer_;
   Index period_;
 };
 

@@ -31,10 +31,8 @@ std::uint64_t hash_of_cells(const BasicView<Real>& field, std::uint64_t hash) {
 }
 
 // Every rank's cells reach rank 0's rows, by way of the pressure and the sums.
-void add_run(const Case& settings, Team& team, std::uint64_t& hash) {
-  Simulation simulation(settings, team);
-  simulation.start();
-  for (int step = 0; step < 2; ++step) simulation.advance();
+void add_steps(Simulation& simulation, int steps, const Team& team, std::uint64_t& hash) {
+  for (int step = 0; step < steps; ++step) simulation.advance();
   simulation.settle();
   if (team.rank() != Rank(0)) return;
   while (const std::optional<Row> row = simulation.take_row()) hash ^= row->hash();
@@ -84,20 +82,52 @@ std::vector<FingerprintRun> fingerprint_runs() {
 std::string arithmetic_fingerprint() {
   std::uint64_t hash = 0;
   for (const FingerprintRun& run : fingerprint_runs())
-    run_in_process(run.layout, 1, [&](Team& team) { add_run(run.settings, team, hash); });
+    run_in_process(run.layout, 1, [&](Team& team) {
+      Simulation simulation(run.settings, team);
+      simulation.start();
+      add_steps(simulation, 2, team, hash);
+    });
   return fmt::format("{:016x}", hash);
 }
 
-std::uint64_t known_answer() {
-  Case settings = with_forces(tiny_case());
-  const Layout layout =
-      Layout::even(settings.grid, 1, 1, PressureMethod::surface, Scheme::rk3_one_solve);
+void RoughStream::read(std::string_view name, const View& into) {
+  constexpr double kRoughness = 0.4;
+  std::uint64_t state = static_cast<unsigned char>(name.front());
+  const Box& box = into.box;
+  for (Index j = box.y.begin; j < box.y.end; ++j)
+    for (Index k = box.z.begin; k < box.z.end; ++k)
+      for (double& value : std::span(into.line(j, k), box.x.size())) {
+        state = state * 6364136223846793005U + 1442695040888963407U;  // Knuth's generator
+        value =
+            (name == "u" ? 1 : 0) + kRoughness * (static_cast<double>(state >> 11) * 0x1p-53 - 0.5);
+      }
+}
+
+std::array<KnownRun, 2> known_runs(Precision precision) {
+  Case plain = tiny_case();
+  plain.solver.precision = precision;
+  return {{{with_forces(plain), 2}, {plain, 4}}};
+}
+
+std::uint32_t known_answer(Precision precision) {
   std::uint64_t hash = 0;
-  for (const Precision precision : {Precision::full, Precision::mixed}) {
-    settings.solver.precision = precision;
-    run_alone(layout, [&](Team& team) { add_run(settings, team, hash); });
-  }
-  return hash;
+  for (const KnownRun& run : known_runs(precision))
+    run_alone(Layout::even(run.settings.grid, 1, 1, PressureMethod::surface, Scheme::rk3_one_solve),
+              [&](Team& team) {
+                Simulation simulation(run.settings, team);
+                RoughStream stream;
+                simulation.start_from(stream);
+                add_steps(simulation, run.steps, team, hash);
+              });
+  return static_cast<std::uint32_t>(hash);
+}
+
+std::uint64_t known_answers() {
+  return std::uint64_t{known_answer(Precision::full)} << 32 | known_answer(Precision::mixed);
+}
+
+std::uint32_t answer_among(std::uint64_t answers, Precision precision) {
+  return static_cast<std::uint32_t>(precision == Precision::full ? answers >> 32 : answers);
 }
 
 }  // namespace millrace::inline stepping

@@ -85,7 +85,7 @@ void worker(const NodeOptions& options) {
   std::string fingerprint;
   std::uint64_t answer = 0;
   run_in_small_pages([&] {
-    answer = known_answer();
+    answer = known_answers();
     fingerprint = arithmetic_fingerprint();
   });
   run_worker({.cluster = cluster,
