@@ -24,6 +24,8 @@ struct Prediction {
   DeliveredBits<Real>& bits;
   LastPressures<Real> pressures;
   PressureGuess guess;  // over the whole step
+  // An amendment may set it if it has changed no cell of the fields. The sums cannot prove that.
+  bool& is_as_swept;
 };
 
 template <class Real>

@@ -186,6 +186,7 @@ void FringeBlend<Real>::amend(const Prediction<Real>& prediction) {
   const std::span<const Range> runs = has_share_in_z({0, block_.box.z.size()})
                                           ? std::span(&whole_row, 1)
                                           : std::span<const Range>(runs_);
+  prediction.is_as_swept = runs.empty();
   for (PressureGaps<Real>& gaps : gaps_)
     gaps.begin(prediction, inflow_.predicted().pressures, runs);
   threads.for_each(chunks, [&](Index chunk, int thread) {

@@ -113,8 +113,9 @@ const SweepTotals& Stepper<Real>::predict(SweepPlan plan, const SplitFields<Real
                                  {velocity, phi, 1 / projection.step, kExplicitCflInY / dt,
                                   kShareOfVInLag, kMostExplicitCfl / dt},
                                  next_->fluctuations};
-  const DeliveredBits<Real> swept = delivered_ = run(fields);
+  delivered_ = run(fields);
   amendment_ = projection.amendment;
+  bool is_as_swept = amendment_ == nullptr;
   if (amendment_ != nullptr)
     amendment_->amend({next_->fluctuations,
                        phi,
@@ -123,7 +124,8 @@ const SweepTotals& Stepper<Real>::predict(SweepPlan plan, const SplitFields<Real
                        tables_,
                        delivered_,
                        {p, p_before},
-                       projection.guess});
+                       projection.guess,
+                       is_as_swept});
 
   // Extrapolation would let the arbitrary constant in p grow without bound.
   const PressureGuess guess = projection.guess;
@@ -136,7 +138,7 @@ const SweepTotals& Stepper<Real>::predict(SweepPlan plan, const SplitFields<Real
     predicted_ = &totals_.finish(tables_);
     return std::isfinite(predicted_->peaks.speed);
   };
-  if (delivered_ == swept)
+  if (is_as_swept)
     repeater_->repeat_during(fields, solve);
   else
     solve();

@@ -6,6 +6,7 @@
 
 #include "base/vector_width.hpp"
 #include "stepping/harness.hpp"
+#include "stepping/starting.hpp"
 
 namespace millrace {
 namespace {
@@ -79,6 +80,29 @@ TEST(StripRepeater, ARankThatNeverWaitsStillRepeatsAStripNowAndThen) {
   };
   EXPECT_THAT([&] { take_steps(turbulent(16, 12, 8), kMixed, 1, 1, 512, spoil, false); },
               ThrowsMessage<WrongBits>(HasSubstr("its arithmetic")));
+}
+
+// Its changes cancel in the sums of the bits, as those of a fringe's faint edge may.
+struct Swap final : Amendment<double> {
+  void amend(const Prediction<double>& prediction) override {
+    std::swap(prediction.fields[kU](3, 2, 5), prediction.fields[kU](3, 30, 5));
+  }
+  double shift(const SweepTables&, MeanFlow&) const override { return 0; }
+  double reach(Index, std::span<const ScalarPlane>) const override { return 0; }
+};
+
+TEST(StripRepeater, AnAmendedBlockIsNotRepeatedEvenIfItKeepsItsSums) {
+  const Case settings = turbulent(16, 12, 40);
+  run_alone(Layout::even(settings.grid, 1, 1, PressureMethod::surface, Scheme::rk3_one_solve),
+            [&](Team& team) {
+              team.repeats_all = true;
+              Integrator<double> flow(settings, team);
+              start_built_in(flow);
+              Swap swap;
+              const double dt = flow.begin_step(0, std::nullopt);
+              ASSERT_TRUE(flow.try_step(dt, &swap));
+              EXPECT_NO_THROW(flow.finish_step(dt, &swap));
+            });
 }
 
 }  // namespace
