@@ -142,8 +142,14 @@ Summary TreeNode::next_summary(double now) {
 }
 
 void TreeNode::add_relayed(double now, Summary& summary) {
+  const Index own = std::ssize(summary.reports);
   relay_.pass_up(now, summary);
-  for (Report& report : summary.reports)
+  // A former relay may now be below it, and bring back an old report. That would pass for its own.
+  std::vector<Report>& reports = summary.reports;
+  reports.erase(std::remove_if(reports.begin() + own, reports.end(),
+                               [&](const Report& report) { return report.worker == name_; }),
+                reports.end());
+  for (Report& report : reports)
     if (!report.is_lease && report.relay.empty() && report.worker != name_) report.relay = name_;
 }
 

@@ -68,6 +68,16 @@ TEST_F(OverrunLeader, ThoseBelowWaitAsLongAsTheBacklogThatTheirRelayHasHeardOfEx
   EXPECT_TRUE(node.take_doubt());
 }
 
+TEST_F(OverrunLeader, AReportThatComesBackThroughAFormerRelayIsNotPassedOn) {
+  Summary summary = TreeNode({.name = "below"}, shelf).beat(6, {.info = {.name = "below"}}, true);
+  summary.leader = node.common().leader();
+  summary.reports = {{.worker = "worker", .is_lease = true}, {.worker = "other"}};
+  node.relay().on_summary(6, summary);
+  const std::vector<Report> reports = node.pass_up(7).reports;
+  ASSERT_EQ(reports.size(), 1);
+  EXPECT_EQ(reports[0].worker, "other");
+}
+
 // Each remembers the other as its relay, from different times.
 TEST(TreeNode, WorkersThatReturnToARingDoNotWaitForEver) {
   SheetShelf shelf;
