@@ -56,7 +56,8 @@ Letter bare_letter(const Cluster& cluster, const Worker& worker) {
   errands.is_released = worker.is_doomed() && !is_in_use(cluster, worker);
   errands.hurries = has_copies_to_rescue(cluster, worker);
   errands.tries_disk = worker.unfit_until > cluster.now || holds_up_a_save(cluster, worker);
-  errands.measures_speed = should_be_timed(cluster, worker);
+  // Between two attempts every member is idle for a moment.
+  errands.measures_speed = !errands.keeps_solver && should_be_timed(cluster, worker);
   for (const auto& [id, repair] : worker.repairs) errands.repairs.push_back(repair);
   errands.to_list = datasets_to_list(worker);
   errands.leftovers = leftovers_on(cluster, worker);
