@@ -59,7 +59,16 @@ and then blew that bent value in. The solver blows in the table's own value. Tha
 - A local average that is not by the wave's phases did not say that its stresses include the wave.
 - `walls/power` of a wall that slides and blows had only the sliding's part. It is now absent, and the rows' `wall_power` has both.
 
-Of 149 random flips in a job with opposition control, a precursor and a turbine, 20 were caught and 129 were harmless.
+These are random flips in jobs of 64 x 16 x 32 cells on two solvers, which shared one or two busy cores.
+
+| Job | Flips | Caught | Got through |
+| --- | --- | --- | --- |
+| Opposition, a precursor and a turbine | 149 | 20 | 0 |
+| Opposition and two fringes of `"mean"`, in mixed precision | 221 | 15 | 0 |
+| A wave and a scalar | 281 | 42 | 1, in a buffer of the line spectra |
+| The same, with a precursor and a turbine | 405 | 57 | 2, in the sweep's sheets |
+
+That is near the rate of other jobs. One seed was tried again, and did not get through in 13 trials. So it is not known whether those two struck a kernel at work, or a gap that blowing has.
 
 ## Left out
 
