@@ -315,6 +315,9 @@ class Injector:
         states = [status.get("state") for status in list(self.load.statuses.values())]
         return "running" in states and "recovering" not in states
 
+    def has_active_jobs(self) -> bool:
+        return any(status.get("state") not in ENDED for status in list(self.load.statuses.values()))
+
     def is_tidy(self) -> bool:
         """No disk holds a save but each job's latest, and its snapshots."""
         statuses = [self.ask("status", job["job"]) for job in self.ask("queue")]

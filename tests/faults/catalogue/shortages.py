@@ -3,7 +3,7 @@
 import contextlib
 
 from catalogue.entries import fault
-from injector import Injector
+from injector import Injector, Stuck
 
 
 @fault(1)
@@ -41,9 +41,15 @@ def disks_fill_up(cluster: Injector) -> None:
 
 @fault(1, isolated=True)
 def every_disk_fills_up(cluster: Injector) -> None:
-    with cluster.full(cluster.hosts.workers):
-        cluster.until(cluster.tells_of_a_full_disk, "no job's status told of a full disk")
-        cluster.sleep(1, 5)
+    """Full disks admit no new job. So if the last ends while they fill, they are filled again."""
+    for _ in range(10):
+        with cluster.full(cluster.hosts.workers):
+            if cluster.has_active_jobs():
+                cluster.until(cluster.tells_of_a_full_disk, "no job's status told of a full disk")
+                cluster.sleep(1, 5)
+                return
+        cluster.until(cluster.is_stepping, "jobs did not run again")
+    raise Stuck(f"after {cluster.note}, every job had ended each time that the disks were full")
 
 
 @fault(1, isolated=True)
