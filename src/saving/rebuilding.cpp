@@ -172,8 +172,9 @@ class Planner {
       if (owner.empty()) continue;
       if (own > 0) weigh(build(owner, {own, parity}, dropped));
       if (!may_narrow || best_merit_ >= merit_of(up_to_full(goal_), staying)) continue;
+      // Only the widened form of that code can gain a rack and keep more than three workers.
       if (const Code code = narrow_code_for(owner); code.data != own)
-        weigh(build(owner, code, dropped));
+        weigh(build(owner, kFullProtection >= kept_ ? code : widest_code_with(code.data), dropped));
     }
     return best_;
   }

@@ -105,6 +105,16 @@ TEST(Ephemeral, OneOfTwoRacksMayGoThoughNoOtherTakesItsPlace) {
   EXPECT_EQ(fleet.protection(fleet.finished), 3);
 }
 
+TEST(Ephemeral, ThoseThatLeaveARackTooSmallForTheWideCodeCostNoProtection) {
+  Fleet fleet(30, 2, 4);
+  const Json before = fleet.world.status(fleet.finished)["protection"];
+  ASSERT_EQ(before["racks"], 1);
+  fleet.give_notice({11, 13});
+  fleet.await_exits(25);
+  fleet.world.tick();
+  EXPECT_EQ(fleet.world.status(fleet.finished)["protection"], before);
+}
+
 TEST(Ephemeral, WhenAllMustGoTheyWaitForAnyWorkerThatStays) {
   Fleet fleet(6, 0, 4);
   fleet.give_notice(first(6));
