@@ -55,10 +55,13 @@ void Successor::give(const HandoverNote& note, std::span<const NamedArray> array
 
   std::vector<BrickCoder> coders(threads.size());
   std::atomic<Index> sent = 0;
+  const auto has_room = [&](const SuccessorNews& now) {
+    return sent - now.bytes_read <= std::min(room, now.room);
+  };
   for (Index piece = 0; piece < std::ssize(arrays); ++piece) {
     const Index bricks = count_bricks(pieces[piece].box);
     for (Index first = 0; first < bricks; first += threads.size()) {
-      if (!await([&](const SuccessorNews& now) { return sent - now.bytes_read <= room; })) return;
+      if (!await(has_room)) return;
       threads.for_each(std::min<Index>(bricks - first, threads.size()), [&](Index n, int thread) {
         Message part = part_of(mesh_, coders[thread], arrays[piece].view, {piece, first + n});
         sent += part.size();
@@ -84,8 +87,9 @@ bool Successor::await(const std::function<bool(const SuccessorNews&)>& satisfies
   return news_.stage != Stage::failed;
 }
 
-Predecessor::Predecessor(Mesh& mesh, Rank peer, const HandoverTags& tags)
-    : mesh_(mesh), peer_(peer), tags_(tags) {
+Predecessor::Predecessor(Mesh& mesh, Rank peer, const HandoverTags& tags,
+                         std::function<Index()> room)
+    : mesh_(mesh), peer_(peer), tags_(tags), room_(std::move(room)) {
   for (const Tag tag : tags.parts) mesh.prepare(peer, tag);
 }
 
@@ -100,6 +104,7 @@ void Predecessor::hear(std::span<double> values) {
 }
 
 void Predecessor::send_news() {
+  news.room = room_();
   mesh_.send(peer_, tags_.words, message_of(mesh_, {bytes_of(std::span(&news, 1))}));
 }
 

@@ -43,7 +43,7 @@ struct SuccessorNews {
   Stage stage = Stage::reading;
   Index bytes_read = 0;
   Step step;
-  Index is_crowded = 0;   // the messages that wait for it take all the memory that it can spare
+  Index room = 4 << 20;   // in bytes, for more messages; a guess until it has spoken
   std::uint64_t sum = 0;  // of its state, at rest
 };
 
@@ -53,7 +53,8 @@ class Successor {
   // `wait` lets a moment pass, and returns false if the successor has been lost.
   Successor(Mesh& mesh, Rank peer, const HandoverTags& tags, std::function<bool()> wait);
 
-  // Returns once all is coded and on its way. It waits while more than `room` bytes are unread.
+  // Returns once all is coded and on its way. It waits while more bytes are unread than `room`, or
+  // than the successor has room for.
   void give(const HandoverNote& note, std::span<const NamedArray> arrays, ThreadPool& threads,
             Index room);
   void tell(std::span<const double> values);
@@ -74,7 +75,8 @@ class Successor {
 // The successor's end. Each cell of the arrays can be read once.
 class Predecessor final : public ArraySource {
  public:
-  Predecessor(Mesh& mesh, Rank peer, const HandoverTags& tags);
+  // Its news gives the `room` that is left.
+  Predecessor(Mesh& mesh, Rank peer, const HandoverTags& tags, std::function<Index()> room);
 
   // Waits until the takeover begins. Call it first.
   HandoverNote await_note();
@@ -97,6 +99,7 @@ class Predecessor final : public ArraySource {
   Mesh& mesh_;
   Rank peer_;
   HandoverTags tags_;
+  std::function<Index()> room_;
   std::vector<Piece> pieces_;
   std::map<PartId, Message> parts_;  // that have come; empty once they have been read whole
   BrickCoder coder_;

@@ -3,10 +3,8 @@
 // 1. The ranks come to rest, and each predecessor sends its state off. From then on, its peers send
 //    its successor a copy of every message.
 // 2. The job steps on. A successor reads the state, and *shadows* its predecessor: it takes the
-// same
-//    steps, but what it sends is dropped. It never waits for a slow machine, so it catches up.
-// 3. The ranks come to rest again. If each successor has its predecessor's bits, it takes its
-// place.
+//    same steps, but what it sends is dropped. It waits for no slow machine, so it catches up.
+// 3. The ranks come to rest again. A successor that has its predecessor's bits takes its place.
 //
 // Until then nothing depends on a successor, so the loss of one only calls the takeover off.
 #include <spdlog/spdlog.h>
@@ -31,8 +29,6 @@ constexpr Index kStepsWithoutGain = 3;
 // Saves by the clock are put off meanwhile, and a machine that has had notice is about to go.
 constexpr double kLongestShadowingSeconds = 20;
 constexpr double kLongestChaseSeconds = 4;  // of those, once the state has been read
-// Of the memory that is free, for the state or the messages that are on their way.
-constexpr Index kPartOfFreeMemory = 4;
 
 // A poll has the largest of the ranks' answers to each of these.
 enum Question : std::size_t {
@@ -43,7 +39,26 @@ enum Question : std::size_t {
 constexpr double kWithdrawn = 1;
 constexpr double kFirstLost = 2;
 
-Index room_for_a_handover() { return free_memory() / kPartOfFreeMemory; }
+// For the state and the copied messages that are on their way. It follows the memory that is free,
+// so the ranks of one machine share it.
+class Room {
+ public:
+  Index left() {
+    if (monotonic_seconds() - measured_at_ > kStaleSeconds) {
+      free_ = free_memory();
+      measured_at_ = monotonic_seconds();
+    }
+    return std::max<Index>(free_ - kept_free_, 0);
+  }
+
+ private:
+  static constexpr Index kPartOfFreeMemory = 4;
+  static constexpr double kStaleSeconds = 0.01;
+
+  Index free_ = free_memory();
+  Index kept_free_ = free_ - free_ / kPartOfFreeMemory;
+  double measured_at_ = monotonic_seconds();
+};
 
 // Judges a successor, once before each step.
 class Chase {
@@ -80,6 +95,7 @@ struct Run::Shadowing {
   std::optional<Successor> successor;  // if it is leaving
   Predecessor* predecessor = nullptr;  // if it is coming
   PauseTimes pause;
+  Room room;
 };
 
 void Run::make_takeover(PeerLinks& links, std::optional<SaveNotice>& save) {
@@ -107,7 +123,7 @@ void Run::make_takeover(PeerLinks& links, std::optional<SaveNotice>& save) {
     arrays.insert(arrays.end(), image.arrays.begin(), image.arrays.end());
     successor.give({shadowing.takeover, image.scalars, observed.scalars, observed.records_scalars,
                     team_.mesh.tags_given(), began - schedule_->began(), save},
-                   arrays, team_.threads, room_for_a_handover());
+                   arrays, team_.threads, shadowing.room.left());
     shadowing.pause.copying = monotonic_seconds() - began - shadowing.pause.settling;
   }
   if (!step_in_shadow(shadowing, save) || !change_places(shadowing)) return;
@@ -118,18 +134,21 @@ void Run::make_takeover(PeerLinks& links, std::optional<SaveNotice>& save) {
 
 void Run::succeed(PeerLinks& links) {
   const Rank counterpart = counterpart_in(team_.layout);
-  Predecessor predecessor(team_.mesh, counterpart, handover_tags_);
+  Shadowing shadowing{links};
+  Predecessor predecessor(team_.mesh, counterpart, handover_tags_,
+                          [&] { return shadowing.room.left(); });
+  shadowing.predecessor = &predecessor;
   links.mute_all_but(counterpart);
   while (!links.is_connected()) worker_.sleep_for(kLookAgainAfter);
   status().is_ready = true;
   worker_.send();
 
-  Shadowing shadowing{.links = links, .predecessor = &predecessor};
   std::optional<SaveNotice> due;
   double unsaved_since = 0;
   try {
     const HandoverNote note = predecessor.await_note();
     const double began = monotonic_seconds();
+    shadowing.room = {};  // others may have taken memory while it waited
     shadowing.takeover = note.takeover;
     due = note.save;
     takeover_begun_ = note.takeover.number;
@@ -169,7 +188,6 @@ void Run::add_shadows(Shadowing& shadowing) {
 // No save is made meanwhile, since its shard would be left behind on a machine that leaves.
 bool Run::step_in_shadow(Shadowing& shadowing, std::optional<SaveNotice>& save) {
   const double began = monotonic_seconds(), usual_step = status().seconds_per_step;
-  const Index room = shadowing.predecessor != nullptr ? room_for_a_handover() : 0;
   Chase chase;
   Index steps = 0;
   Poll poll{};
@@ -177,16 +195,16 @@ bool Run::step_in_shadow(Shadowing& shadowing, std::optional<SaveNotice>& save) 
     const Step now = simulation_.flow().step;
     poll = {};
     poll[kObstacle] = obstacle_to(shadowing);
+    bool must_hurry = shadowing.room.left() == 0;
     if (shadowing.successor) {
       const SuccessorNews& news = shadowing.successor->news();
       poll[kIsBehind] = chase.is_behind(now, news) ? 1 : 0;
-      poll[kMustHurry] =
-          news.is_crowded != 0 || monotonic_seconds() - began > kLongestShadowingSeconds ? 1 : 0;
+      must_hurry |= news.room == 0 || monotonic_seconds() - began > kLongestShadowingSeconds;
     }
+    poll[kMustHurry] = must_hurry ? 1 : 0;
     if (Predecessor* const predecessor = shadowing.predecessor) {
       predecessor->news.stage = Stage::stepping;
       predecessor->news.step = now;
-      predecessor->news.is_crowded = team_.mesh.traffic().peak_buffer_bytes > room ? 1 : 0;
       predecessor->send_news();
     }
     double sent = leads() && !shadowing.predecessor ? static_cast<int>(choose_signal(false)) : 0;

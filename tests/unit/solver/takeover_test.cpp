@@ -145,22 +145,25 @@ TEST_P(Takeovers, ASuccessorThatComputesOtherBitsNeverSteps) {
   EXPECT_FALSE(workers.statuses.back().first_step);
 }
 
-TEST(Handovers, ALargeArrayPassesWholeOverBothLanesInLittleMemory) {
-  const Box box{{0, 41}, {0, 200}, {0, 300}};
+void expect_a_passage_in_little_memory(Index planes, Index room_to_give, Index room_to_take) {
+  const Box box{{0, planes}, {0, 200}, {0, 300}};
   std::vector<double> values(box.size()), read(box.size());
   std::ranges::generate(values, [n = 0.0]() mutable { return std::sin(std::pow(++n, 2)); });
   std::array<Index, kLanes> parts{};
+  std::atomic<bool> has_waited = false;
   run_in_process(Layout::of_ranks(2, 1), 1, [&](Team& team) {
     const HandoverTags tags(team.mesh);
     if (team.rank() == Rank(0)) {
       const NamedArray array{"u", ConstView::packed(values.data(), box)};
-      Successor successor(team.mesh, Rank(1), tags, [] { return true; });
-      successor.give({}, {&array, 1}, team.threads, 0);
+      Successor successor(team.mesh, Rank(1), tags, [&] { return has_waited = true; });
+      successor.give({}, {&array, 1}, team.threads, room_to_give);
+      has_waited = true;
       EXPECT_LT(team.mesh.traffic().peak_buffer_bytes, box.size() * 8 / 4);
       return;
     }
-    Predecessor predecessor(team.mesh, Rank(0), tags);
+    Predecessor predecessor(team.mesh, Rank(0), tags, [&] { return room_to_take; });
     predecessor.await_note();
+    while (!has_waited) std::this_thread::yield();
     team.mesh.trace([&](const MeshEvent& event) {
       if (event.kind == MeshEvent::Kind::taken) ++parts.at(static_cast<Index>(lane_of(event.tag)));
     });
@@ -168,6 +171,14 @@ TEST(Handovers, ALargeArrayPassesWholeOverBothLanesInLittleMemory) {
   });
   EXPECT_TRUE(read == values);
   EXPECT_THAT(parts, testing::Each(testing::Gt(1)));
+}
+
+TEST(Handovers, ALargeArrayPassesWholeOverBothLanesInLittleMemory) {
+  expect_a_passage_in_little_memory(41, 0, Index{1} << 40);
+}
+
+TEST(Handovers, ASlowSuccessorIsSentNoMoreThanItHasRoomFor) {
+  expect_a_passage_in_little_memory(61, Index{1} << 40, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(
