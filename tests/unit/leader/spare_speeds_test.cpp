@@ -32,6 +32,29 @@ TEST(SpareSpeeds, AFirstJobLeavesOutMoreMachinesOnlyIfTheyWereTimedAsSlow) {
   }
 }
 
+TEST(SpareSpeeds, WorkersOfOneMachineAreNotTimedAndGetTheSameLayoutEveryTime) {
+  World world(50, 1);
+  for (std::uint16_t port = 0; auto& [name, machine] : world.machines.all) {
+    machine.info.storage = {"127.0.0.1", ++port};
+    machine.info.memory_bytes *= 50;
+    machine.info.disk_bytes *= 50;
+  }
+  for (const Index slow : {1, 2, 3, 4, 5}) world.machine(slow).speed = 0.5;
+  bool was_timed = false;
+  world.watchers.emplace_back([&](bool) {
+    for (const auto& [name, machine] : world.machines.all) was_timed |= machine.measures_speed;
+  });
+  world.run_for(100);
+  EXPECT_FALSE(was_timed);
+  for (int turn = 0; turn < 2; ++turn) {  // the second comes after the speeds have shown in a job
+    const JobId job = submit_large(world, 50);
+    EXPECT_EQ(world.status(job)["workers"], 48);
+    world.run_for(60);
+    world.ask("cancel", job);
+    world.run_for(5);
+  }
+}
+
 TEST(SpareSpeeds, ASpareThatHasTurnedSlowIsPassedOver) {
   Timed run(32, 3);
   const auto spares = run.status()["spares"].get<std::vector<NodeName>>();

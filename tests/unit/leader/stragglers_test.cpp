@@ -235,6 +235,23 @@ TEST(Stragglers, HundredsOfThemDoNotCrowdTheAttemptsOutOfTheLog) {
     EXPECT_NE(log.find(text), std::string::npos) << text;
 }
 
+TEST(Stragglers, ACrowdOfThemIsOneEventAMinute) {
+  Timed run(64, 0, true);
+  for (Index n = 0; n < 28; ++n) {
+    run.world.machine(n).speed = 0.3;
+    run.world.run_for(6);
+  }
+  ASSERT_GT(run.status()["stragglers"].size(), 3);
+  std::vector<std::string> texts;
+  const Json events = run.world.leader().logs(run.job)->at("events");
+  for (const Json& event : events)
+    if (const std::string text = event["text"]; text.find("holds the job back") != text.npos)
+      texts.push_back(text);
+  ASSERT_EQ(texts.size(), 3);
+  EXPECT_NE(texts.back().find("; also slow: w0000, w0001, w0002, w0003 and "), std::string::npos)
+      << texts.back();
+}
+
 TEST(Stragglers, APinnedLayoutNeverChanges) {
   Timed run(8, 0, true);
   run.world.machine(3).speed = 1.0 / 3;

@@ -277,7 +277,8 @@ namespace {
 // More, if doing without the slowest machines would shorten a step by more than their work adds.
 Index spares_that_pay(const Cluster& cluster, Index wanted) {
   const Index few = spares_wanted(wanted);
-  if (few == 0) return 0;
+  // On one machine their speeds are noise, which must not choose a layout and so the bits.
+  if (few == 0 || cluster.domains.share_a_machine) return few;
   std::vector<double> times;
   for (const auto& [name, worker] : cluster.workers)
     if (!worker.record.down && !worker.record.drained)

@@ -31,6 +31,7 @@ constexpr double kSlowDiskSlowness = 1.2;  // times the slowest of the others
 constexpr double kLeastHeldUp = 0.15;
 constexpr double kJamSeconds = 10;
 constexpr double kDistrustLinksSeconds = 6 * 3600;
+constexpr double kSecondsBetweenStragglerEvents = 60;
 constexpr double kStoreSpeedsSeconds = 300;
 constexpr double kStoreMarksSeconds = 10;
 
@@ -132,6 +133,23 @@ bool has_been_misled(Cluster& cluster, Job& job) {
   return true;
 }
 
+// Among shared machines there is a new one every second, so one event speaks for a minute's.
+void tell_of_straggler(Cluster& cluster, Job& job, const Worker& worker) {
+  std::string text = fmt::format("{} holds the job back: its {} is {:.1f} times too slow",
+                                 worker.name(), worker.record.slow, recent_slowness(worker));
+  const Job* const shown = find(cluster.jobs, job.shown_id());
+  if (shown != nullptr && std::ranges::any_of(shown->events, [&](const Event& event) {
+        return event.kind == "straggler" &&
+               std::abs(cluster.date - event.date) < kSecondsBetweenStragglerEvents;
+      }))
+    return;
+  std::set<NodeName> others;
+  for (const Worker* member : job.run->members)
+    if (member != &worker && member->is_named()) others.insert(member->name());
+  if (!others.empty()) text += fmt::format("; also slow: {}", list_of(others));
+  tell(cluster, job, "straggler", text);
+}
+
 // Names the machines that are far too slow, once they have cost the job more than a freeze would.
 void name_stragglers(Cluster& cluster, Job& job, std::span<const double> costs,
                      std::span<const double> delays, double usual_cost) {
@@ -146,6 +164,7 @@ void name_stragglers(Cluster& cluster, Job& job, std::span<const double> costs,
     sound.stays.push_back(!is_suspect && !worker.is_named());
   }
   if (suspects.empty() || replay(past_of(cluster, job), sound).seconds <= kFreezeSeconds) return;
+  const Worker* worst = nullptr;
   for (const std::size_t rank : suspects) {
     Worker& worker = *members[rank];
     const bool is_link = delays[rank] > costs[rank] - usual_cost;
@@ -157,10 +176,9 @@ void name_stragglers(Cluster& cluster, Job& job, std::span<const double> costs,
     }
     mark_slow(cluster, worker, is_link ? "network" : "processor");
     set_slowness(cluster, worker, recent_slowness(worker));
-    tell(cluster, job, "machine",
-         fmt::format("{} holds the job back: its {} is {:.1f} times too slow", worker.name(),
-                     worker.record.slow, recent_slowness(worker)));
+    if (worst == nullptr || recent_slowness(worker) > recent_slowness(*worst)) worst = &worker;
   }
+  if (worst != nullptr) tell_of_straggler(cluster, job, *worst);
 }
 
 double usual_pace(Cluster& cluster) {
@@ -267,8 +285,10 @@ Past past_of(const Cluster& cluster, const Job& job) {
 
 bool should_be_timed(const Cluster& cluster, const Worker& worker) {
   if (!worker.idle) return false;
-  if (worker.timed_until > cluster.now) return true;
-  const bool is_large = std::ssize(cluster.workers) >= kFewestWithSpares;
+  // Workers of one machine would only time each other, and take their job's cores to do it.
+  const bool is_large =
+      std::ssize(cluster.workers) >= kFewestWithSpares && !cluster.domains.share_a_machine;
+  if (is_large && worker.timed_until > cluster.now) return true;
   if (!worker.probed) return is_large || slowness_of(cluster, worker) > kWorthProbing;
   return (worker.is_named() && *worker.probed >= kSoundSlowness) ||
          (is_large &&

@@ -12,6 +12,7 @@ constexpr std::size_t kLongestText = 1000;
 // or a repair is of the kind "data".
 Index most_of(std::string_view kind) {
   if (kind == "save" || kind == "rebuild" || kind == "remade") return 20;
+  if (kind == "straggler") return 10;
   if (kind == "data") return 60;
   return kind == "machine" ? 150 : kMostEvents;
 }
