@@ -77,6 +77,24 @@ paused for 0.20 s, once. What shadowing removes is the network's tail, which one
 
 The next gain would be to take the state from a save's fragments, so that the slow machine does nothing. That needs the peers to keep their messages since that save.
 
+## What attacking it found
+
+Nine kinds of flow took four takeovers each, with rank 0 and with neighbours together: turbines with both inflows, blowing, opposition, slip, cubes, scalars, both transposes, `rk3`, `cfl = 4.5`, planes, boxes and snapshots.
+Then 49 drains each met a fault at a random moment in their first 0.9 s: the source, the spare, a neighbour or the leader was killed or frozen, or the job was paused or extended. Eight more came as a job ended.
+Every row and every array had the bits of a calm run, nothing hung, and no lost spare or freeze cost a step. These went wrong:
+
+| What | Cause | Now |
+| --- | --- | --- |
+| A successor with 60 MB to spare under `ulimit -v`, and a low priority, ran out of memory | The predecessor sent what it had room for itself. Copied messages were not counted during the reading, nor on the peers that queue them | Each process follows its free memory, and the successor's news gives its room |
+| 140 lines of "holds the job back" in 200 s, on 462 machines | One event for each machine, of the kind that takeovers and strikes have | A kind of their own, once a minute |
+| In the leader's model, 50 workers of one machine got 45 ranks or 48 by their timings | Those only measure each other, so `run` could differ from itself | They are not timed, and their speeds choose no layout |
+| ThreadSanitizer reported a race in mixed precision with two threads | The sum of a rim loaded a whole vector, and masked off ghosts that another thread was decoding. No value was wrong | The load itself is masked |
+
+Counting the pool's peak of buffers was tried first for the memory. A peak lasts, so the limit would either rise with each takeover or hold for ever once it was reached.
+
+Two weaknesses stay. The job takes at least one step before it can hurry, so with transposes a successor must hold all of a step's messages: `transpose2` on two ranks still ran out with those 60 MB, and the takeover was called off.
+And a spare whose sums differ, though it passes its own checks, costs the unsaved steps and is not remembered, so a later move may choose it again.
+
 ## Knowing a spare's speed
 
 | What was known of 462 machines | Its correlation with the logarithm of their busy times | ms a step without the worst tenth by it |

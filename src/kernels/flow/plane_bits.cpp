@@ -11,16 +11,27 @@ namespace millrace::inline kernels::HWY_NAMESPACE {
 
 using namespace flow;
 
+// The other lanes are zero, and are not read, since another thread may be writing those ghosts.
+template <class Tag, class Real>
+HWY_INLINE hn::Vec<Tag> load_lanes(Tag tag, const Real* from, Index begin, Index end) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2 && !HWY_IS_TSAN  // which does not see masked loads
+  return hn::MaskedLoad(hn::AndNot(hn::FirstN(tag, begin), hn::FirstN(tag, end)), tag, from);
+#else
+  std::array<Real, hn::MaxLanes(Tag())> lanes{};
+  for (Index lane = begin; lane < end; ++lane) lanes[lane] = from[lane];
+  return hn::LoadU(tag, lanes.data());
+#endif
+}
+
 template <class Tag, class Real>
 HWY_INLINE void add_lines(const Real* line, Index stride, Index lines, Index count,
                           base::summing::HWY_NAMESPACE::LaneBitSums<Tag>& sums) {
   constexpr Index kWidth = hn::MaxLanes(Tag());
   const Index last = (count - 1) / kWidth * kWidth;
-  const auto inside = hn::FirstN(Tag(), count - last);
   for (; lines > 0; --lines, line += stride) {
 #pragma GCC unroll 4
     for (Index i = 0; i < last; i += kWidth) sums.add(hn::LoadU(Tag(), line + i));
-    sums.add(hn::IfThenElseZero(inside, hn::LoadU(Tag(), line + last)));
+    sums.add(load_lanes(Tag(), line + last, 0, count - last));
   }
 }
 
@@ -40,10 +51,8 @@ class NarrowBits {
   HWY_INLINE void add_before(const Real* end, Index stride, Index lines, Index count) {
     for (; lines > 0; --lines, end += stride) {
 #pragma GCC unroll 4
-      for (Index back = kWidest; back > 0; back -= kWidth) {
-        const auto outside = hn::FirstN(Tag(), std::max<Index>(back - count, 0));
-        sums_.add(hn::IfThenZeroElse(outside, hn::LoadU(Tag(), end - back)));
-      }
+      for (Index back = kWidest; back > 0; back -= kWidth)
+        sums_.add(load_lanes(Tag(), end - back, std::max<Index>(back - count, 0), kWidth));
     }
   }
   HWY_INLINE BitSum<Real> total() const { return sums_.total(); }

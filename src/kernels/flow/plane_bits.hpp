@@ -8,8 +8,8 @@
 
 namespace millrace::inline kernels {
 
-// Of plane j, within each of the boxes, whose heights do not count. They may hold ghosts. Reads a
-// whole vector past the end of a box's line.
+// Of plane j, within each of the boxes, whose heights do not count. They may hold ghosts. Nothing
+// outside them is read.
 template <class Real>
 BitSum<Real> plane_bits(const BasicView<Real>& array, Index j, std::span<const Box> boxes);
 
