@@ -28,7 +28,7 @@ for over half of each step, mostly in the pressure's join. The aim was to use th
 - The leader judges a lone core by its idle time, so `StepMeter` counts this work as idle.
 - Only the first thread repeats strips. With several, it covers that much less of the block.
 
-The known answer takes 16 ms of processor time, where I had guessed 4. Much of it is the set-up's quadruple precision. So it comes every 128 steps on 4.4 million points, and not every few seconds.
+The known answer takes 16 ms of processor time, where I had guessed 4. Much of it is the set-up's quadruple precision. So it came every 128 steps on 4.4 million points, and not every few seconds. [It has since changed](#a-second-look).
 
 In four pairs of 100 steps on two uneven ranks, the job took 2.47, 2.43, 2.81 and 2.80 s without the checks, and 2.45, 2.57, 2.55 and 2.88 s with them, for the same bits.
 The machine was too busy to show 1%, so the slowest rank's cost rests on the periods.
@@ -50,6 +50,34 @@ precision with AVX-512, on 128 x 128 x 64 cells cut at 32 or 96.
 - The jobs end before a strip or a known answer falls due, so on the slowest rank nearly all findings are the save's. In a longer job a lasting fault is found sooner than that.
 - One fault of 80 that erred always raised the alarm for divergence on the neighbour. It is counted as found before a row, but named the wrong machine.
 - A wrong guess: the first single errors came straight after the stop, and only 1 of 18 was found. The stop had made that rank the slowest of just that step. They now come some steps later, and 2 of 14 were found. That is still fewer than the rank's waits should allow, and is not explained.
+
+## A second look
+
+Another model tried to break these checks.
+
+**False alarms.** With `Team::repeats_all`, about 500 random cases ran for up to 150 steps without one. They had up to 680 x 41 x 51 cells, random sets of the laws' features, both
+precisions and schemes, 1 to 6 ranks, 1 to 3 threads, and 256 or 512 bits (a few had 128). They began from built-in starts, or from noise of 1e-305 to 10 times the stream.
+A real cluster of 256 and 512 bits ran 900 steps with a takeover, and raised none.
+
+Reading found one way to get one. Equal sums of bits were taken to prove that a fringe had left the block alone, so changes that cancelled would have struck a sound
+machine. That should be very rare, and was seen only with a test's amendment. The fringe now says whether it reaches the block.
+
+**The known answer.** Of its 11 to 14 ms, the built-in starts took two thirds and the steps an eighth. It never took a long step, so it missed the correction that turbulence uses.
+It now starts from cheap noise, runs only the job's precision, and adds a plain run whose fourth step is long. That takes 6 to 8 ms in double, and 4 to 6 ms in mixed precision.
+Of the faults that always err, it had missed 14 of 36 on a rank that waits and 12 of 38 on the slowest. Now it misses 7 of 36 and 6 of 39, on a machine that was as busy.
+Those six lay in the transforms (2), the ghosts' coder, the measures, the slots and the coding of a save, which the stand-in worker does not decode.
+Faults that depend on the operands were found in 3 of 18 trials, and earlier in 8 of 34. The single errors were not tried again.
+
+**Partial sums.** Each group of `GroupSums` now has the sum of its bits, which is compared as the groups are added up. With that, the adding up takes 0.1 to 0.3% of a job's
+processor time. The campaign with a precursor was not repeated.
+
+**Costs.** These are from a busy machine.
+
+| What | Measured |
+| --- | --- |
+| A slice of idle work, by the thread's clock | Median 0.10 ms. The longest was 0.3 ms with 512 planes in mixed precision, and 3.3 ms with 2,048 in double, where a step took 510 ms. A message that a rank passes on can wait that long |
+| 100 steps of 32 x 32 x 32 cells on two workers, with a snapshot at nearly every step | 6.3, 6.4 and 5.9 s, against 5.5, 5.0 and 5.4 s for a build from before these checks. **That is far over 1%,** and is the price of a known answer before every save |
+| The sums of bits in an average, by `perf` | 12% of its processor time if it keeps x, and 6% if it keeps x and z |
 
 ## Not done
 
