@@ -94,6 +94,15 @@ A search with a model of the bytes then gave the table in `ghost_rounding.cpp`, 
 p's error is mostly its one longest wave, so single samples differ sixfold. The source that drives it, the divergence at the cuts weighted by volume, fell to 0.56 on A and 0.71 on B. In A's start the largest
 divergence fell from 1.85e-3 to 7.1e-4. Double, small grids and replays of old formats round as before.
 
+The table was then tried on flows that it was not fitted to, with `step_difference` on 2 x 2 ranks and 4.3 million cells, for 10 steps from 15 after a synthetic start. Each is mixed less double in rms, with the old bits and the new.
+
+| `re_bulk` | u | v | w | p | A scalar |
+| --- | --- | --- | --- | --- | --- |
+| 20,000, with walls that slide in z at 0.8 | 8.1e-9, 6.9e-9 | 6.9e-9, 4.8e-9 | 7.4e-9, 5.1e-9 | 2.3e-7, 3.3e-8 | 1.6e-10, 1.4e-10 |
+| 20,000, in the walls' frame | 7.3e-9, 6.8e-9 | 5.6e-9, 4.8e-9 | 5.2e-9, 5.0e-9 | 3.0e-7, 8.6e-8 | |
+| 2,800 | 8.6e-9, 8.6e-9 | 4.3e-9, 4.0e-9 | 5.1e-9, 5.0e-9 | 1.4e-8, 1.1e-8 | 1.7e-9, 1.7e-9 |
+| 1,500, with those sliding walls | 9.3e-9, 9.3e-9 | 4.5e-9, 4.5e-9 | 5.7e-9, 5.6e-9 | 6.6e-8, 4.2e-8 | |
+
 ## Time
 
 These are ms of the coder at both ends, for one rank and step, by `perf`. The two builds ran that `bench` at once on the same four cores of a busy Intel Xeon, three times.
