@@ -192,10 +192,12 @@ class OutputSchedule {
       require(world_.now < limit, "job {} can never be deleted", job_);
   }
 
+  // A repair may reach the disks between the first refusal and the last, before it is recorded.
   void delete_one(const JobId& job) {
+    const bool was_relied_on = job == job_ && is_relied_on();
     for (Index tries = 0; world_.ask("delete", job).status != 200; world_.ask("cancel", job)) {
       if (++tries < 4) continue;
-      require(job == job_ && is_relied_on(), "job {} cannot be deleted", job);
+      require(was_relied_on || (job == job_ && is_relied_on()), "job {} cannot be deleted", job);
       return delete_once_not_relied_on();
     }
   }
