@@ -298,7 +298,12 @@ void WorkerLinks::poll() {
     roll_call_at_.reset();
     probe_unheard(*leadership);
   }
+  const bool is_behind = leadership && leadership->complaint();
   const std::lock_guard lock(mutex_);
+  // It has answered nobody meanwhile, so they have come to call ever more seldom.
+  if (std::exchange(was_behind_, is_behind) && !is_behind && term == term_)
+    for (const auto& [worker, line] : lines_)
+      line->link->send(flatten(CoordinatorReply{.leads_in = term}));
   for (; !probes_.empty() && probes_.front().deadline < monotonic_seconds(); probes_.pop_front())
     probes_.front().link->close();
   if (std::exchange(term_, term) == term) return;

@@ -54,6 +54,7 @@ class WorkerLinks {
   std::deque<Probe> probes_;
   Index term_ = 0;
   std::optional<double> roll_call_at_;
+  bool was_behind_ = false;  // the leader, at the last poll
   bool closing_ = false;
   std::atomic<Index> period_ = 0;
   std::atomic<Index> heard_now_ = 0;

@@ -250,7 +250,7 @@ void LeaderLine::require_same_protocol() const {
 }
 
 void LeaderLine::on_claim(Coordinator& coordinator, Index leads_in) {
-  coordinator.rests_until = 0;
+  coordinator.rests_until = coordinator.repeat_at = 0;
   // One that has a relay may have searched a moment ago, but has not asked.
   const bool has_waited =
       node_.seconds_unanswered(monotonic_seconds()) >= kPeriodsToTrustARelay * period();
