@@ -186,9 +186,12 @@ void WorkerLinks::on_close(const std::shared_ptr<Line>& line) {
 void WorkerLinks::probe_unheard(const Leadership& leadership) {
   const Directory unheard = leadership.view(std::mem_fn(&Leader::unheard));
   const std::lock_guard lock(mutex_);
-  for (const auto& [worker, storage] : unheard)
-    if (probes_.size() < kMostProbes && !standby_.contains(worker))
-      probe(worker, storage, leadership.term());
+  for (const auto& [worker, storage] : unheard) {
+    // A caller of that name on another port is a successor, and waits for this probe.
+    const auto caller = standby_.find(worker);
+    const bool is_linked = caller != standby_.end() && caller->second->storage == storage;
+    if (probes_.size() < kMostProbes && !is_linked) probe(worker, storage, leadership.term());
+  }
 }
 
 void WorkerLinks::probe(const NodeName& worker, const Address& storage, Index term) {
