@@ -82,3 +82,8 @@ processor time. The campaign with a precursor was not repeated.
 ## Not done
 
 Rare errors in the solve, the correction, the ghosts' coding and the statistics are never seen. The solve's residual, in a few planes and in idle time, would be the next check.
+
+## Tests that need a fault which no check sees
+
+Seven system tests stood in for a faulty core, or for another build, by making a solver round towards zero. The known answer now finds that at the first step, so they no longer
+reached the replays and breaks that they test. `other_round_off.c` now changes some sines of the transforms, which the known runs do not use. Their assertions are as they were.

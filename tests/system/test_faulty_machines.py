@@ -106,8 +106,8 @@ def test_replays_that_agree_go_on_past_rows_that_a_faulty_core_showed(
     start_cluster, case, library, monkeypatch, tmp_path
 ):
     (tmp_path / "fault").touch()
-    monkeypatch.setenv("ODD_ROUNDING", str(tmp_path / "fault"))
-    monkeypatch.setenv("LD_PRELOAD", library("odd_rounding"))
+    monkeypatch.setenv("ONE_FAULTY_SOLVER", str(tmp_path / "fault"))
+    monkeypatch.setenv("LD_PRELOAD", library("other_round_off"))
     cluster = start_cluster(workers=2)
     job = cluster.submit(case(**ENDLESS, resources={"workers": 1}))
     [faulty] = cluster.wait_for(job, lambda now: now["step"] > 20)["nodes"]
