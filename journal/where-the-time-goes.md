@@ -83,3 +83,13 @@ No promise broke: the rows were 1 to 205 with no gap, no answer went backwards, 
 | A step during a save, against 0.8 after a good takeover | 1.2 to 6.2 |
 
 Recoveries also put machines back that had been named as slow, and a loss cancelled a move that had been decided.
+
+## After the first cures: the questions
+
+A successor now catches up while the job steps, idle machines are timed, halos are smaller, and a notice no longer forces saves. None of that can be judged on one machine, which has neither a tunnel nor
+crowded hosts. About 200 machines show the tail, so they answer:
+
+1. Do fewer bytes shorten the median machine's step, and the slowest one's, by more than their coding costs?
+2. How long does a takeover pause the job now, and what does the job gain, with its spares counted?
+3. What share of its rate does it keep with a loss a minute?
+4. Does repeating arithmetic while a rank waits slow the job?
