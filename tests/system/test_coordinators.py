@@ -77,8 +77,14 @@ def test_without_a_quorum_nothing_is_shown_and_clients_are_told_so(running, case
     for follower in cluster.nodes(leader=False):
         cluster.kill(follower)
     submission = {"case": case("second.toml").read_text(), "request_id": "once"}
-    for status, body in api.get(f"/v1/jobs/{job}"), api.post("/v1/jobs", submission):
-        assert status == 503 and "quorum" in body["error"]
+
+    def both_name_the_quorum():
+        """A leader whose term ends first needs a greeting's time to learn why."""
+        answers = api.get(f"/v1/jobs/{job}"), api.post("/v1/jobs", submission)
+        assert [status for status, _ in answers] == [503, 503]
+        return all("quorum" in body["error"] for _, body in answers)
+
+    wait_until(both_name_the_quorum, 5)
     wait_until(lambda: not api.get("/v1/health")[1]["ready"])
 
     cluster.up()

@@ -226,7 +226,7 @@ std::string Election::excuse() const {
   const std::string advice = trouble.empty() ? whom_to_start(site_, peers_) : "; " + trouble;
   if (const std::string obstacle = member_.obstacle(); !obstacle.empty()) return obstacle + advice;
   if (peers_.own().has_damaged_head) return HeadDamaged().what() + advice;
-  if (peers_.own().ready) {
+  if (peers_.own().ready && std::ssize(peers_.answering_and_own()) >= site_.majority()) {
     const std::lock_guard lock(mutex_);
     if (failure_.empty()) return "the coordinators are choosing a leader";
     return fmt::format("the coordinators are choosing a leader; {} last failed to lead: {}{}",
