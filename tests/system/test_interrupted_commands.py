@@ -146,7 +146,7 @@ def test_an_export_that_was_killed_goes_on_where_it_was(cluster, job, relay, tmp
     out = tmp_path / "out"
     parts = kill_export_at(out / "snapshots" / ".unfinished" / f"{snapshot}.json", job, relay, out)
     assert not (out / "snapshots" / snapshot).exists()
-    final_parts = 4 * 2 + 2  # each variable of each line of pencils, and v on the upper wall
+    final_parts = 4 * 2  # each variable of each line of pencils
     for name in "statistics.h5.0123abcd.partial", "mine.partial":
         (out / name).write_bytes(b"half")
 
