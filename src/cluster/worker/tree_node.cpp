@@ -106,7 +106,10 @@ void TreeNode::tend(double now) {
   if (is_returning_) try_to_return(now);
   // If neither it nor its former relay finds a leader, those below would hardly do better.
   const bool spares_those_below = is_returning_ || (has_doubted_ && is_leaderless_);
-  relay_.set_relays_above(parent_ ? relays_above_ + 1 : Index{spares_those_below});
+  // One that is being answered will not doubt, so nobody should wait for it to.
+  const bool is_held_up = seconds_unanswered(now) >= kRelayPatienceSeconds;
+  relay_.set_relays_above(parent_ ? (is_held_up ? relays_above_ + 1 : 0)
+                                  : Index{spares_those_below});
   relay_.set_at_the_top(!parent_);
   if (parent_) {
     const double longest = kSearchAfterPeriods * common_.heartbeat_seconds +
