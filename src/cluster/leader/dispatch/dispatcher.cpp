@@ -15,9 +15,6 @@ constexpr Index kMostSummoned = 256;
 // So many workers without relays, for so long, are worth a line in the log.
 constexpr std::size_t kCrowd = 256;
 constexpr double kCrowdSeconds = 5;
-// By then a new leader has heard the workers for whom the places near it are kept.
-constexpr double kSettlingSeconds = 20;
-constexpr Index kLiftedEachSecond = 32;
 
 const Page& no_post() {
   static const Page page(flatten(Post{}));
@@ -156,14 +153,6 @@ void Dispatcher::summon_overdue_workers() {
   }
 }
 
-// The tree that a leader finds may be lopsided, and each level delays every report and order.
-void Dispatcher::lift_deep_workers() {
-  if (cluster_.now < std::max(lift_at_, kSettlingSeconds)) return;
-  lift_at_ = cluster_.now + 1;
-  for (Index count = 0; count < kLiftedEachSecond; ++count)
-    if (const std::optional<NodeName> lifted = shape_.lift()) cluster_.to_order.insert(*lifted);
-}
-
 void Dispatcher::note_crowd() {
   const bool is_crowded = feeds_.size() > kCrowd + publications_.size() + shape_.branches();
   if (is_crowded && cluster_.now - uncrowded_at_ < kCrowdSeconds) return;
@@ -251,7 +240,6 @@ Bulletins Dispatcher::take_bulletins(const Mark& mark) {
       common_, {cluster_.term, mark, heartbeat_seconds(cluster_), cluster_.ledger.revocations});
   drop_lost_workers();
   summon_overdue_workers();
-  lift_deep_workers();
   note_crowd();
   update_floors(cluster_);
   if (publish() || common_.is_news_after(before))

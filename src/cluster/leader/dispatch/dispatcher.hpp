@@ -66,7 +66,6 @@ class Dispatcher {
   void drop(const NodeName& name);
   void drop_lost_workers();
   void summon_overdue_workers();
-  void lift_deep_workers();
   void note_crowd();
   bool publish();
   const std::optional<Address>& relay_for(const NodeName& name, Contact& contact) const;
@@ -87,7 +86,6 @@ class Dispatcher {
   Index health_changes_ = 0;  // when lost workers were last dropped
   double drop_at_ = 0;
   double summon_at_ = 0;
-  double lift_at_ = 0;
   double uncrowded_at_ = 0;  // or when the crowd was last noted
 };
 

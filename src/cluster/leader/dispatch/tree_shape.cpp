@@ -49,16 +49,6 @@ std::vector<NodeName> TreeShape::remove(const NodeName& worker) {
   return moved;
 }
 
-// It has nobody below it, so it can arrive anew.
-std::optional<NodeName> TreeShape::lift() {
-  const auto& [id, deepest] = *places_.rbegin();
-  if (with_room_.begin()->first + 1 >= id.first) return std::nullopt;
-  NodeName worker = deepest.worker;
-  remove(worker);
-  add(worker);
-  return worker;
-}
-
 const NodeName* TreeShape::relay_of(const NodeName& worker) const {
   const auto entry = workers_.find(worker);
   if (entry == workers_.end()) return nullptr;

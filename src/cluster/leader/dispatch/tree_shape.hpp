@@ -4,7 +4,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 #include <unordered_map>
 #include <vector>
@@ -25,8 +24,6 @@ class TreeShape {
   void add_below(const NodeName& worker, const NodeName& relay, Index workers);
   // Returns the workers whose relays may have changed.
   std::vector<NodeName> remove(const NodeName& worker);
-  // Moves one of the deepest workers to a place that is nearer to the leader, if there is one.
-  std::optional<NodeName> lift();
   // Null for one that is directly below the leader, or not in the tree.
   const NodeName* relay_of(const NodeName& worker) const;
 
