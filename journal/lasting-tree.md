@@ -67,7 +67,7 @@ The three cores could carry 4,096 ranks. There the finished design and the old o
 | From `submit` to a row, s | 1.7 | 3.9 |
 | The leader's core for a save, s | 1.5, 1.7 | 2.2, 2.3 |
 
-The last two are worse, and I do not know how much of that was the machine's load, which fell between the runs. The leader's own 6.5 s in the cold start did not shrink, and would be about 16 s at 10,000.
+The last two are worse, but later runs on five busy cores did not repeat that for `submit`: 3.9 s before (one run), and 2.8 s after (2.5 with free packets). The leader's own 6.5 s in the cold start did not shrink, and would be about 16 s at 10,000.
 A profile of a collapsed tree had `place_saves` first, since it places every shard again at each change of a worker's health.
 
 A loss costs the leader 3 to 4 s of its core, or 5 to 7% at one a minute. But stepping takes 28% under the toll, and each save about 2 s more, so the sum is well over a fifth.
@@ -79,9 +79,34 @@ A loss costs the leader 3 to 4 s of its core, or 5 to 7% at one a minute. But st
 - I spread all calls to a restarted coordinator over two minutes. When that one then led, most of the top had no link on which to ask. The top now calls at once.
 - A new leader calls all who searched lately. Those that had since found a relay left it. They now heed only an answer that they asked for.
 
+## Faults found afterwards
+
+| Fault | Cause | Mend |
+| --- | --- | --- |
+| All 4,000 workers restart under one leader: protection after 36 s | The top was given relays that had returned to places below it. Each waited for the other until overdue, and the last was heard after 13.5 s | A relay without orders sends away a worker that has had some. The last is heard after 2.5 s |
+| The leader could not read a summary | A former relay, now below the sender, brought back the sender's own lease | A worker drops reports in its own name |
+| A worker on a new port and disk waited for its predecessor's silence | A new leader probed no worker in whose name there was a link | The link must name the same port |
+| Workers came back 3 to 5 s after `accept-loss`. This was not new | Unanswered, they repeated ever more seldom | The leader calls them: 0.1 s |
+| The model's forty users kept 82% of the workers busy | A relay that was being answered told those below to wait for its doubt | Only one that has been held up for 1 s does |
+
+For the last, these are the mean seconds of a save on more than six workers, and the percent busy with up to four loads. The percent is chaotic, since a large job needs about 55 s to its first save and a worker crashes each minute.
+
+| Design | Save | Busy |
+| --- | --- | --- |
+| Before the lasting tree | 2.6 | 87.9, 89.2, 88.4, 87.8 |
+| With it | 3.1 to 3.4 | 82.0, 88.0, 88.2, 86.9 |
+| Lifting the deepest workers (the commit "Try lifting the deepest workers towards the leader"). A wrong guess: the mean depth was only 2.3 | 3.4 to 3.8 | 85.3, -, 87.3, 88.7 |
+| Shunning a silent relay for 10 s again | 3.2 to 3.3 | 87.7, -, -, 87.1 |
+| Sparing nobody | 2.8 to 3.0 | 85.9, -, 89.4, 88.8 |
+| Sparing only when held up (kept) | 2.7 to 3.0 | 86.4, 90.2, 89.4, 87.7 |
+
 ## What is left
 
 - **A tree that has fallen apart keeps the leader overrun.** Workers that are starved of processor time are overdue, are summoned, and leave their relays. Each then costs its own packets and its own copy of the sheet.
   With the simulated workers starved, 5,000 to 8,000 stayed without a relay for minutes, and the leader was deposed. Sending an orphan to another relay, and summoning nobody while the leader is behind, were not built.
+  This is not new. With 10,000 ranks on five busy cores, `submit` took 41 s to a row before the lasting tree, and 13 and 39 s with it. Nine in ten of those that left had found their relay silent for 2 s; one thread ran 600 relays.
+  With the relays frozen for 7 s, 4,096 ranks had their tree back within 5 s, where the old design took about 20. With 10,000 it took 25 s, and an attempt was lost.
+- For three minutes after a cold start, a worker may have no link to the leader. Its crash then closes none, and it cannot be summoned. That was not measured.
+- A leader that is behind answers nobody, so the deep workers testify late. One with a later mark than all at the top would need a second `accept-loss`.
 - A first start, with no relays to remember, still costs 18 to 24 packets for each worker.
 - Idle, the coordinators' own talk and etcd's take about a seventh of each core under the toll.
