@@ -72,6 +72,22 @@ TEST(Blame, AJobThatMayNotGrowStillLeavesTheWorkerThatIsCutOff) {
   EXPECT_THAT(world.status(job)["nodes"], testing::Contains(doubted.info.name));
 }
 
+// The job grows back whenever the doubt ends, and saves in between.
+TEST(Blame, TheEndsOfABadLinkAreNotBlamedInTurn) {
+  World world(4, 1);
+  Case settings = small_case(4, kEndless);
+  settings.resources.min_workers = 2;
+  const JobId job = world.submit(settings);
+  world.run_until([&] { return world.seen[job].step > 5; }, 30);
+  Machines::cut(world.machine(0), world.machine(1), kForEver);
+  world.run_for(600);
+  std::set<std::string> blamed;
+  for (const std::string& note : world.notes)
+    if (const auto at = note.find("lost touch with"); at != std::string::npos)
+      blamed.insert(note.substr(at));
+  EXPECT_THAT(blamed, testing::SizeIs(1));
+}
+
 TEST(Blame, AJobThatPausesForLostMachinesNamesThemThoughOthersAreOnlyBusy) {
   for (const Index others : {0, 1}) {
     World world(2 + others, 1);

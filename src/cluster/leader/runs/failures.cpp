@@ -97,7 +97,8 @@ std::optional<Rank> peer_lost_by(const Job& job, Rank rank) {
 }
 
 // Each report of a lost peer is an edge between two machines, one of which is at fault. This blames
-// a small set that touches every edge, taking first whoever is in most, and was before.
+// a small set that touches every edge, taking first whoever is in most, and was before. Demerits
+// break a tie, so that one end of a bad link is doubted for ever longer, and not each in turn.
 std::set<NodeName> blame_for_links(Cluster& cluster, Job& job) {
   std::vector<std::pair<Rank, Rank>> edges;  // accuser and accused
   for (Rank rank; rank.value < std::ssize(job.members()); ++rank)
@@ -116,7 +117,8 @@ std::set<NodeName> blame_for_links(Cluster& cluster, Job& job) {
       const Worker& worker = worker_at(cluster, job, rank);
       weight += suspicions.at(rank);
       if (!is_responsive(cluster, worker)) weight += static_cast<double>(edges.size());
-      if (is_doubted(cluster, worker)) weight += 0.5;
+      const double demerits = demerits_of(cluster, worker);
+      weight += demerits / (1 + demerits);
     }
     const Rank worst = heaviest(weights);
     Worker& worker = worker_at(cluster, job, worst);
