@@ -142,13 +142,9 @@ class TurnsSchedule {
       Machines::cut(machine, world_.machines.all.at(other["name"]), world_.now + 150);
       tell("{} is cut off from {}", machine.info.name, other["name"].get<std::string>());
     }
-    // An idle worker that the job is about to grow on is no spare.
-    const Json status = world_.status(job);
     const bool has_spare =
         machine.info.storage.host == machine.info.name &&
-        std::ranges::count_if(workers, [](const Json& each) { return each["state"] == "idle"; }) >
-            std::max<Index>(
-                status["stepping_workers"].get<Index>() - status["workers"].get<Index>(), 0);
+        std::ranges::any_of(workers, [](const Json& each) { return each["state"] == "idle"; });
     world_.run_for(120);
     const Index step = world_.seen[job].step;
     world_.run_for(30);
