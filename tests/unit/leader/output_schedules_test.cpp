@@ -185,20 +185,13 @@ class OutputSchedule {
     });
   }
 
-  // Deleting it would cost the branch its start. All workers are up, so that must pass by itself.
-  void delete_once_not_relied_on() {
-    for (const double limit = world_.now + 600; world_.ask("delete", job_).status != 200;
-         world_.run_for(5))
-      require(world_.now < limit, "job {} can never be deleted", job_);
-  }
-
-  // A repair may reach the disks between the first refusal and the last, before it is recorded.
+  // A refusal is due while deleting would cost a branch its start. All workers are up, so that must
+  // pass by itself. The leader hears of it later than the disks show it, so three more may come.
   void delete_one(const JobId& job) {
-    const bool was_relied_on = job == job_ && is_relied_on();
-    for (Index tries = 0; world_.ask("delete", job).status != 200; world_.ask("cancel", job)) {
-      if (++tries < 4) continue;
-      require(was_relied_on || (job == job_ && is_relied_on()), "job {} cannot be deleted", job);
-      return delete_once_not_relied_on();
+    const double limit = world_.now + 600;
+    for (Index undue = 0; world_.ask("delete", job).status != 200; world_.ask("cancel", job)) {
+      if (job != job_ || !is_relied_on()) require(++undue < 4, "job {} cannot be deleted", job);
+      require(world_.now < limit, "job {} can never be deleted", job);
     }
   }
 
