@@ -156,6 +156,29 @@ TEST_P(EachMethod, UndrivenWavesFadeAtTheirOwnRate) {
   }
 }
 
+// The current beside these waves has far less shear than their frequency.
+TEST(DefaultStep, DoesNotTakeFaintWavesForBurstsAtAWall) {
+  for (const std::string_view restoring : {"rotation = [0.0, 0.0, 0.5]",
+                                           "[[scalars]]\nname = 'heat'\nbottom_value = "
+                                           "-1.0\ntop_value = 1.0\nbuoyancy = 1.0\nnoise = 0.0"}) {
+    const Case settings = case_of(
+        "size = [4, 2, 4]\ncells = [8, 8, 2]",
+        fmt::format("[initial]\nkind = 'rest'\n[flow]\nviscosity = 1e-3\npressure_gradient = 0\n{}",
+                    restoring));
+    Arrays start = sample(settings.grid, [](int component, double x, double y, double) {
+      const double wave = std::cos(pi * x / 2) + std::cos(pi * x) * std::sin(pi * y / 2);
+      return 1e-8 * (component == kV ? wave * std::cos(pi * y / 2) : std::sin(pi * y));
+    });
+    for (const ScalarSettings& scalar : settings.scalars)
+      sample_scalar(settings.grid, start[scalar.array_name()],
+                    [](double, double y, double) { return y; });
+    const Plan plan{.scheme = Scheme::rk3_one_solve, .steps = 200, .velocity = &start};
+    const auto [run, truth] = with_truth(settings, plan, 1000);
+    EXPECT_GT(run.rows.back().time / 200, StepSize(settings).longest() / 4) << restoring;
+    EXPECT_NEAR(late_energy(run) / late_energy(truth), 1, 0.01) << restoring;
+  }
+}
+
 // The cells are 4.5, 7, 10 and 24 wall units long. The mean flow crosses 0.85 of the shortest
 // in a plain step, which is the only kind that `rk3` takes.
 TEST(DefaultStep, IsLongerInViscousUnitsOnlyOnACoarseGrid) {
