@@ -81,6 +81,24 @@ In a start of `wide5200` the walls' limit set 47%, 71% and 12% of the steps of t
 
 `Scan.LayoutsAgreeForAHundredSteps` passes its 500 seeds with this rule. Just before it, the scans of conduction and of slow flows passed at 150 and 30, and `step_scan 0 65` was sound.
 
-`step_scan 0 176 flows` flags all 19 of its stratified fluids at rest as `COLLAPSED`, and nothing else. With one solve, their steps are 4 to 16 times shorter than with `rk3`, and several are exactly 16,
-which is the most that the limits on errors may ask. Those limits are relative, so they follow internal waves of 1e-8 as they would strong ones. The energy is the reference's within a tenth in most, and four times it in one, at 3e-21.
-So I take the verdict to be older than the limits, but I did not print which of them binds, and left the scan as it is. A fair reference for the step would be the same scheme at half its `cfl`.
+`step_scan 0 176 flows` flagged all 19 of its stratified fluids at rest, and nothing else. I first blamed the scan, but [the walls' limit was wrong](bugs/faint-waves-pass-for-bursts.md). Only those 19 were run again.
+
+## A second model's twins
+
+These had seeds, grids or ground that the rule had not met. Errors are in per cent, in the mean and then in the worst window.
+
+| Box | rms velocity | rms gradient | That without the easing |
+| --- | --- | --- | --- |
+| `start1000`, seed 81, rotating about z at 0.1 | -0.2, -1.6 | -1.6, **-6.8** | -0.6, -3.3 |
+| On 108 x 128 x 120 cells, seed 913, in double | +0.6, +1.5 | +1.8, +3.3 | +1.6, +3.1 |
+| Seed 81 | +0.3, +0.7 | +0.6, +2.4 | |
+| Seed 914 | +0.2, +0.7 | +0.6, +1.8 | |
+| Seed 915, [an open bug](bugs/a-bursts-onset-outruns-the-long-step.md) | +1.0, **+3.4** | +2.1, **+6.6** | +2.6, +6.2 |
+| Steep bumps at Re_tau 1080, in double | | -0.4, -0.6 | |
+| Dense cubes at 1730 | 0.0, -0.1 | -0.1, -0.3 | |
+| Bumps in a closed channel at 530 | -0.1, -0.1 | -0.3, -0.5 | |
+
+Over the steep bumps the mean u is within 0.03% of its peak.
+
+**A rotating flow keeps 1.7.** The easing doubled its error, and seven windows into the twin the mean was -3.3. A twin begun at the worst window has only 0.6, so that burst magnifies earlier errors.
+One twin cannot tell whether rotation is to blame, but no other shows the easing to be safe there. It had saved a third of the steps.
