@@ -93,3 +93,68 @@ crowded hosts. About 200 machines show the tail, so they answer:
 2. How long does a takeover pause the job now, and what does the job gain, with its spares counted?
 3. What share of its rate does it keep with a loss a minute?
 4. Does repeating arithmetic while a rank waits slow the job?
+
+## After the first cures: what they showed
+
+There were 212 workers like those above, and 192 pencils of 96 x 512 x 90 cells. **The hosts grew busier through the hour:** the same bench of one build took 500 ms at its start, and about 700 at its end.
+So only runs in turn compare. The jobs ran at 09c24c58, which lacks the checks of arithmetic and the lasting tree.
+
+| From `submit` to the last save at time 3, in this order | 0.5.0 | Now | 0.5.0 | Now | 0.5.0 | Now |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seconds | 411 | 214 | 406 | 211 | 431 | 208 |
+| Steps | 675 | 338 | 675 | 338 | 675 | 338 |
+| Mean ms a step | 590 | 600 | 581 | 598 | 614 | 576 |
+| Each takeover's pause, s | 4.3, 2.5 | 2.0 | 5.7 | 1.7 | 10.5 | 1.2 |
+
+**That is 1.92, 1.92 and 2.07 times, where the aim was 2.5, and all of it is the longer step.** Both releases had the same 20 idle workers. The shortest dt was 0.0079, as the eased limit had promised, and dt times
+`max_divergence` stayed under 5.4e-5. On 32 quiet cores, 71 million points to time 5 had taken 94, 93 and 100 s at ceda7ea4, against 164, 159 and 167.
+
+1. **Fewer bytes gain a few per cent.** With 2.15 MB against 2.73, two pairs of benches took 502 and 561 ms against 528 and 610. The median machine was no less busy: the coder takes what the tunnel gives.
+2. **A takeover pauses the job for 0.5 to 2.0 s,** over eight of them, and three took under a second. Yet each job made only one in 200 s, and was no quicker for it than 0.5.0 with its long pauses. The replay
+   had promised 1.2 times. The idle task's speed and a member's in the job are correlated by 0.62. A first job, while the hosts were calmer, took 425 ms a step where its bench had taken about 530.
+3. That first job then lost machines, at gaps of 48 to 75 s. The shares are of its calm rate of 2.35 steps a second, which the hosts' drift makes too high a bar, by an amount that I do not know.
+
+   | | Steps saved | Seconds | Share |
+   | --- | --- | --- | --- |
+   | From the first silent loss to the fifth | 327 | 242 | 57% |
+   | From the third to the fifth | 142 | 125 | **48%**; the aim is 60% |
+   | Two silent losses, and two with 30 s of notice | 376 | 239 | **67%**; the aim is 70% |
+
+   Stepping stopped for 7.4 to 8.4 s, over seven silent losses. A notice cost one takeover, and no restart. Saves came every 17 s and took 2.4 to 4.3. The first loss cost 251 steps, since the job had been calm.
+   **No takeover for speed was made while the attempts lasted only a minute,** and the pace fell from 0.35 to about 0.55 s a step in those minutes. I did not separate that from the saves' cost and the hosts' drift.
+4. **Repeating strips does not slow the job measurably,** though it takes 55 ms more of the median machine's idle core. These are benches at a6c0f83e, of 12 s each, in turn:
+
+   | ms a step | First | Second | Third |
+   | --- | --- | --- | --- |
+   | As it is | 682 | 641 | 721 |
+   | Repeating nothing | 704 | 593 | 732 |
+   | 0.5.0 | 755 | 667 | 788 |
+
+### The table again
+
+This is the last bench that repeated nothing, since repeated strips would count as computing. It has 192 ranks and 18 steps, so it is smaller than the first table's job.
+
+| ms a step | |
+| --- | --- |
+| **It took** | **732** |
+| The limit: arithmetic; today's 2.3 MB; both | 22; 23; **45** |
+| *Finished by half; by 90%; by the last* | |
+| The solve's end, the correction, and sending the halo | 51; 124; 337 |
+| Receiving the neighbours' halos | 141; 248; 367 |
+| The stages, and the solve's first half | 242; 387; 726 |
+| The join | 741; 758; 788 |
+| **The long tail** | **339** |
+| Until 90%: waiting for a halo; in the join; not waiting | 19%; 35%; 46% |
+| Computing; kernel and tunnel; stolen, for the middle fifth | 124; 86; 32 |
+| The same for the slowest tenth | 148; 110; 236 |
+
+## What stands in the way
+
+The step is 16 times the limit, and no one change is left that gains much.
+
+- **The slowest tenth compute only a fifth longer than the median machine, and lose 236 ms a step to their hosts.** Which of them is last changes from step to step. By [the replay](shadowing.md), even moves that cost nothing
+  leave the step at five times the median machine's work.
+- So less work helps only in proportion: halving all computing would take about a fifth off the slowest machines' time, or two fifths if the stolen time fell with it.
+- The designs that do not wait for a spike are a step of slack, which [lost to its own bookkeeping](late-far-field.md) when machines were steadily slow, and twins for the suspects. On hosts like today's, where the last
+  machine of a step is often one that is usually sound, slack deserves a second trial.
+- On machines that are not shared, there is no such tail, and [the step's own work](sheets-in-the-cache.md) is what is left.
