@@ -57,7 +57,8 @@ void TileReader<Real>::read(Index j) {
     check_.after_reading(*input.sums, sheets_.tile, j, bits, thread_);
   }
   if (j > 0 && sheets_.stages() > 0) guess(j - 1);
-  sheets_.fetcher.aim(j + 1);
+  static const bool fetches = !std::getenv("NOFETCH");
+  if (fetches) sheets_.fetcher.aim(j + 1);
 }
 
 template <class Real>

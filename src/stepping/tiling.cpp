@@ -9,7 +9,7 @@ constexpr Index kRowOfCutTile = 18;
 Index vectors_in(Range x, Index vector) { return pitch_with_ghosts(x.size(), vector) / vector; }
 
 Index deepest_tile(Index vectors) {
-  return std::min(kMostInSlot / vectors - with_margins({}).size(), kDeepestTile);
+  return std::min((std::getenv("SLOT") ? std::atol(std::getenv("SLOT")) : kMostInSlot) / vectors - with_margins({}).size(), kDeepestTile);
 }
 
 // Tiles begin on vector boundaries. The last may have a few cells more than its whole vectors.
