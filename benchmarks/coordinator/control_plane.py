@@ -4,8 +4,10 @@
     ninja -C build millrace simulated_workers
     sudo taskset -c 0-7 benchmarks/coordinator/control_plane.py 10000
 
-There are 4% spares, and racks of 20. Each coordinator has one core, with its etcd. The workers have
-all but the leader's. It runs in namespaces of its own, and prints a line of JSON for each phase.
+There are 4% spares, and racks of 20. Each coordinator has one core, with its etcd. It pays for its
+packets as toll.py describes, and the workers have what is left of all cores. The script runs in
+namespaces of its own, and prints a line of JSON for each phase. `core` is the seconds of the
+leader's core: its own, its etcd's and its packets'. `follower` is that of the busier follower.
 """
 
 import argparse
@@ -23,36 +25,47 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from simulated_cluster import COORDINATORS, MOST_IN_A_PROCESS, SimulatedCluster, wait_for
+from simulated_cluster import COORDINATORS, MOST_IN_A_PROCESS, SimulatedCluster, Usage, wait_for
+from toll import Traffic
 
 ROOT = Path(__file__).resolve().parents[2]
-PHASES = ["save", "stepping", "crash", "rack", "silence", "slow_leader", "new_leader", "cold_start"]
+PHASES = ["save", "stepping", "crash", "rack", "silence", "churn", "slow_leader", "new_leader",
+          "lost_leader", "cold_start"]
+SAVES_IN_A_MINUTE = 3  # under churn
 
 
 def groups_of(ranks: int) -> dict[str, range]:
     """Those that are to be lost have processes of their own. They join first, so are relays."""
     groups = {"rack": range(20), "crash": range(20, 21), "slow_leader": range(21, 22),
-              "silence": range(22, 23)}
-    total = ranks + max(ranks // 25, 24)
+              "silence": range(22, 23), "churn": range(23, 24)}
+    total = ranks + max(ranks // 25, 25)
     size = min(MOST_IN_A_PROCESS, total // 4 + 1)
     return groups | {f"from-{first}": range(first, min(first + size, total))
-                     for first in range(23, total, size)}
+                     for first in range(24, total, size)}
 
 
 def case_for(ranks: int) -> str:
     """The shipped case, in a box that is narrowed to keep each rank's share."""
     text = (ROOT / "cases/retau10000.toml").read_text()
-    narrowing = 1 << ((10000 // ranks).bit_length() - 1)
+    narrowing = 1 << (max(10000 // ranks, 1).bit_length() - 1)
     text = re.sub(r"(?m)^(size = .*, )([\d.]+)]",
                   lambda m: f"{m[1]}{float(m[2]) / narrowing}]", text)
     text = re.sub(r"(?m)^(cells = .*, )(\d+)]", lambda m: f"{m[1]}{int(m[2]) // narrowing}]", text)
     return text.replace("workers = 10000", f"workers = {ranks}\nmin_workers = {ranks}")
 
 
+def costs_between(before: Usage, after: Usage) -> dict[str, float]:
+    traffic = Traffic(*(new - old for old, new in zip(before.traffic, after.traffic)))
+    own, etcd = after.own_seconds - before.own_seconds, after.etcd_seconds - before.etcd_seconds
+    return {"core": own + etcd + traffic.seconds(), "own": own, "etcd": etcd,
+            "packets": traffic.packets, "MB": traffic.bytes / 1e6,
+            "handshakes": after.handshakes - before.handshakes}
+
+
 class Life:
-    def __init__(self, build: Path, root: Path, ranks: int) -> None:
+    def __init__(self, build: Path, root: Path, ranks: int, is_free: bool = False) -> None:
         self.groups = groups_of(ranks)
-        self.cluster = cluster = SimulatedCluster(build, root, self.groups)
+        self.cluster = cluster = SimulatedCluster(build, root, self.groups, is_free)
         cluster.start(*COORDINATORS)
         wait_for(lambda: cluster.ask("/v1/nodes"), 0.1)
         with self.measured("join"):
@@ -66,15 +79,17 @@ class Life:
     @contextlib.contextmanager
     def measured(self, phase: str) -> Iterator[dict[str, Any]]:
         cluster = self.cluster
-        sent, terms, used = cluster.bytes_sent(), cluster.terms(), cluster.processor_seconds()
+        terms, workers = cluster.terms(), cluster.workers_seconds()
+        before = {name: cluster.usage(name) for name in COORDINATORS}
         figures: dict[str, Any] = {"phase": phase}
         self.began = time.monotonic()
         yield figures
         figures["seconds"] = time.monotonic() - self.began
-        pid = cluster.processes[cluster.leader].pid
-        figures["leaders_seconds"] = cluster.processor_seconds()[pid] - used.get(pid, 0)
-        figures["sent_MB"] = sum(
-            count - sent.get(peer, 0) for peer, count in cluster.bytes_sent().items()) / 1e6
+        costs = {name: costs_between(before[name], cluster.usage(name)) for name in COORDINATORS}
+        figures |= costs.pop(cluster.leader)
+        figures |= {"still_owed": max(cluster.tolls[cluster.leader].owed.value, 0.0),
+                    "follower": max(each["core"] for each in costs.values()),
+                    "workers": cluster.workers_seconds() - workers}
         figures |= {"memory_MB": cluster.leaders_megabytes("VmRSS"),
                     "peak_MB": cluster.leaders_megabytes("VmHWM"),
                     "new_terms": cluster.terms() - terms}
@@ -82,12 +97,15 @@ class Life:
                           for name, value in figures.items()}), flush=True)
 
     def status(self) -> Any:
-        return wait_for(lambda: self.cluster.ask(f"/v1/jobs/{self.job}"), 0.05)
+        return wait_for(lambda: self.cluster.ask(f"/v1/jobs/{self.job}?brief"), 0.1)
 
     def wait_for_all(self) -> None:
         total = sum(len(self.groups.get(name, ())) for name in self.cluster.processes)
-        wait_for(lambda: total == sum(node["state"] in ("idle", "busy")
-                                      for node in self.cluster.ask("/v1/nodes") or []), 1)
+        wait_for(lambda: total == self.count_workers(), 1)
+
+    def count_workers(self) -> int:
+        counts = (self.cluster.ask("/v1/machines?limit=1") or {}).get("counts", {})
+        return int(counts.get("idle", 0) + counts.get("busy", 0))
 
     def wait_for_attempt(self, attempt: int, figures: dict[str, Any]) -> None:
         """It watches the workers' gauges, since questions would cost the leader time."""
@@ -131,8 +149,17 @@ class Life:
         self.lose("rack")
 
     def silence(self) -> None:
-        """No solver misses it here, so this is also the time to notice an idle worker's loss."""
         self.lose("silence", signal.SIGSTOP)
+
+    def churn(self) -> None:
+        """A minute with one silent loss, its repairs, and saves."""
+        with self.measured("churn"):
+            self.cluster.processes["churn"].send_signal(signal.SIGSTOP)
+            for _ in range(SAVES_IN_A_MINUTE):
+                time.sleep(60 / SAVES_IN_A_MINUTE / 2)
+                self.cluster.ask_for_a_save()
+                time.sleep(60 / SAVES_IN_A_MINUTE / 2)
+        self.cluster.kill("churn")
 
     def slow_leader(self) -> None:
         """A crash, while the leader runs for a tenth of the time."""
@@ -150,16 +177,35 @@ class Life:
         time.sleep(25)  # in which it might yet blame somebody
         over.set()
 
-    def new_leader(self) -> None:
-        old = self.cluster.leader
-        with self.measured("new_leader") as figures:
-            self.cluster.kill(old)
+    def replace_leader(self, phase: str, is_silent: bool) -> None:
+        cluster, old = self.cluster, self.cluster.leader
+        device = cluster.tolls[old].device
+        with self.measured(phase) as figures:
+            if is_silent:
+                subprocess.run(f"tc qdisc add dev {device} root netem loss 100% && "
+                               f"tc -n {device} qdisc add dev eth0 root netem loss 100%",
+                               shell=True, check=True)
+            cluster.kill(old)
             self.status()
             answered = time.monotonic()
             figures["answers_after"] = answered - self.began
-            wait_for(lambda: self.cluster.gauges().logged_at > answered)
-        self.cluster.start(old)
+            wait_for(lambda: cluster.gauges().logged_at > answered)
+        with self.measured("the_20_seconds_after"):
+            time.sleep(20)
+        if is_silent:
+            subprocess.run(f"tc qdisc del dev {device} root && "
+                           f"tc -n {device} qdisc del dev eth0 root", shell=True, check=True)
+        cluster.start(old)
         self.wait_for_all()
+        time.sleep(30)  # in which all workers call it again
+
+    def new_leader(self) -> None:
+        """The leader's process ends."""
+        self.replace_leader("new_leader", False)
+
+    def lost_leader(self) -> None:
+        """Its machine vanishes."""
+        self.replace_leader("lost_leader", True)
 
     def cold_start(self) -> None:
         attempt = self.cluster.gauges().attempt
@@ -178,7 +224,8 @@ def enter_own_namespaces() -> None:
     if os.getpid() != 1:
         os.execvp("unshare", ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc",
                               sys.executable, *sys.argv])
-    subprocess.run("ip link set lo up && ip route add local 10.99.0.0/16 dev lo",
+    subprocess.run("ip link set lo up && ip route add local 10.99.0.0/16 dev lo && "
+                   "mount -t tmpfs none /run && sysctl -q net.ipv4.ip_forward=1",
                    shell=True, check=True)
 
 
@@ -189,12 +236,13 @@ def main() -> None:
     parser.add_argument("--build", type=Path, default=ROOT / "build")
     parser.add_argument("--phases", nargs="+", choices=PHASES, default=PHASES)
     parser.add_argument("--keep", type=Path, help="a new folder, for the data and the logs")
+    parser.add_argument("--free-packets", action="store_true", help="count them, but charge none")
     options = parser.parse_args()
     enter_own_namespaces()
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
         root = options.keep or Path(scratch)
         root.mkdir(exist_ok=not options.keep)
-        life = Life(options.build, root, options.ranks)
+        life = Life(options.build, root, options.ranks, options.free_packets)
         for phase in options.phases:
             life.settle()
             getattr(life, phase)()

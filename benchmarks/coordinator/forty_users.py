@@ -9,7 +9,6 @@ a line of JSON for each kind of polling.
 """
 
 import argparse
-import http.client
 import statistics
 import tempfile
 import time
@@ -17,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from control_plane import ROOT, Life, enter_own_namespaces
-from simulated_cluster import API_PORTS, PATIENCE, SimulatedCluster
+from simulated_cluster import SimulatedCluster
 
 USERS = 40
 GAP = 2
@@ -35,8 +34,7 @@ POLLS: dict[str, list[str]] = {
 
 def poll(cluster: SimulatedCluster, paths: list[str], user: int) -> list[tuple[float, int]]:
     """The seconds and the bytes of each round."""
-    link = http.client.HTTPSConnection(
-        "127.0.0.1", API_PORTS[cluster.leader], context=cluster.tls, timeout=PATIENCE)
+    link = cluster.connect(cluster.leader)
     rounds, end = [], time.monotonic() + SECONDS
     time.sleep(GAP * user / USERS)
     while (began := time.monotonic()) < end:

@@ -69,8 +69,9 @@ class Disk {
 // For one job.
 struct SharedWorld {
   Gauges gauges;
-  std::array<Mesh, 10'000> meshes;  // by attempt
-  std::array<Disk, 60'000> disks;   // by worker
+  std::array<Mesh, 10'000> meshes;                 // by attempt
+  std::array<Disk, 60'000> disks;                  // by worker
+  std::array<std::atomic<double>, 60'000> pulses;  // by rank, when each last ran
 
   static SharedWorld& map(const char* file) {
     const Descriptor descriptor(::open(file, O_RDWR | O_CREAT, 0600));

@@ -28,7 +28,9 @@ class SimulatedRank {
         mesh_(world.meshes.at(assignment.id.attempt.value)),
         report_{assignment.id, assignment.rank},
         from_(assignment.save ? assignment.save->id.step : Step()),
-        noise_(assignment.rank.value) {
+        noise_(assignment.rank.value),
+        neighbour_((assignment.rank.value + 1) % assignment.layout.ranks()) {
+    world.pulses.at(report_.rank.value) = launched_at_;
     describe_shard(assignment);
     duty_.directive = {.logged = from_, .saved = from_};
     if (++mesh_.ranks < assignment.layout.ranks()) return;
@@ -48,13 +50,15 @@ class SimulatedRank {
 
   // Returns whether it has news.
   bool advance(double now) {
+    world_.pulses.at(report_.rank.value) = now;
     if (mesh_.began == 0) return false;
     SolverStatus& status = report_.status;
     const Step step = from_ + static_cast<Index>(std::max(now - mesh_.began, 0.0) / kStepSeconds);
     const bool has_begun = status.phase == SolverPhase::starting;
     if (has_begun) begin_stepping();
     const bool has_row = std::exchange(status.step, step) != step && is_first();
-    return save() || has_begun || has_row;
+    const bool misses_a_peer = watch_neighbour(now);
+    return save() || has_begun || has_row || misses_a_peer;
   }
 
   AttemptReport report(double now) {
@@ -70,8 +74,17 @@ class SimulatedRank {
 
  private:
   static constexpr double kStepSeconds = 0.5;
+  static constexpr double kQuietSeconds = 2.5;
 
   bool is_first() const { return report_.rank == Rank(0); }
+
+  // Returns whether it has news, which it has twice a second while the neighbour is quiet.
+  bool watch_neighbour(double now) {
+    const double quiet = std::floor(2 * (now - world_.pulses.at(neighbour_.value))) / 2;
+    QuietPeers peers;
+    if (quiet >= kQuietSeconds) peers[neighbour_] = quiet;
+    return std::exchange(report_.quiet_peers, peers) != peers;
+  }
 
   void describe_shard(const Assignment& assignment) {
     const Case& settings = assignment.settings;
@@ -150,6 +163,7 @@ class SimulatedRank {
   Step from_;
   double launched_at_ = monotonic_seconds();
   std::minstd_rand noise_;
+  Rank neighbour_;
   Duty duty_;
   std::vector<Piece> pieces_;
   DatasetHeader header_;
