@@ -85,7 +85,8 @@ class Life:
         self.began = time.monotonic()
         yield figures
         figures["seconds"] = time.monotonic() - self.began
-        costs = {name: costs_between(before[name], cluster.usage(name)) for name in COORDINATORS}
+        costs = {name: costs_between(before[name], cluster.usage(name))
+                 for name in COORDINATORS if name in cluster.processes}
         figures |= costs.pop(cluster.leader)
         figures |= {"still_owed": max(cluster.tolls[cluster.leader].owed.value, 0.0),
                     "follower": max(each["core"] for each in costs.values()),
@@ -179,12 +180,8 @@ class Life:
 
     def replace_leader(self, phase: str, is_silent: bool) -> None:
         cluster, old = self.cluster, self.cluster.leader
-        device = cluster.tolls[old].device
         with self.measured(phase) as figures:
-            if is_silent:
-                subprocess.run(f"tc qdisc add dev {device} root netem loss 100% && "
-                               f"tc -n {device} qdisc add dev eth0 root netem loss 100%",
-                               shell=True, check=True)
+            cluster.tolls[old].set_cut_off(is_silent)
             cluster.kill(old)
             self.status()
             answered = time.monotonic()
@@ -192,12 +189,10 @@ class Life:
             wait_for(lambda: cluster.gauges().logged_at > answered)
         with self.measured("the_20_seconds_after"):
             time.sleep(20)
-        if is_silent:
-            subprocess.run(f"tc qdisc del dev {device} root && "
-                           f"tc -n {device} qdisc del dev eth0 root", shell=True, check=True)
+        cluster.tolls[old].set_cut_off(False)
         cluster.start(old)
         self.wait_for_all()
-        time.sleep(30)  # in which all workers call it again
+        time.sleep(10)
 
     def new_leader(self) -> None:
         """The leader's process ends."""

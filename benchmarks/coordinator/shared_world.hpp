@@ -66,11 +66,19 @@ class Disk {
   std::array<std::atomic<std::uint64_t>, 8> places_;
 };
 
+// A worker's TreePlace.
+struct StoredPlace {
+  std::array<char, 16> host;  // empty if it has none
+  std::uint16_t port;
+  double heartbeat_seconds;
+};
+
 // For one job.
 struct SharedWorld {
   Gauges gauges;
   std::array<Mesh, 10'000> meshes;                 // by attempt
   std::array<Disk, 60'000> disks;                  // by worker
+  std::array<StoredPlace, 60'000> places;          // likewise
   std::array<std::atomic<double>, 60'000> pulses;  // by rank, when each last ran
 
   static SharedWorld& map(const char* file) {

@@ -50,12 +50,18 @@ Index worker_called(const Descriptor& socket) {
   return (host >> 8 & 0xff) * kHostsInASubnet + (host & 0xff) - 1;
 }
 
+std::optional<TreePlace> place_in(const StoredPlace& stored) {
+  if (stored.host[0] == 0) return std::nullopt;
+  return TreePlace{{stored.host.data(), stored.port}, stored.heartbeat_seconds};
+}
+
 class SimulatedWorker {
  public:
   SimulatedWorker(SharedWorld& world, Index number, std::uint16_t port,
                   const ClusterSettings& cluster, const LeaderLine::Parts& parts)
       : world_(world),
         disk_(world.disks.at(number)),
+        place_(world.places.at(number)),
         info_(info_of(number, port)),
         line_(info_, cluster, parts, std::bind_front(&SimulatedWorker::obey, this)) {}
 
@@ -99,6 +105,12 @@ class SimulatedWorker {
   void obey(const Orders& orders, bool fresh) {
     if (std::exchange(era_, orders.era) != orders.era || fresh || !orders.dead.empty())
       has_news_ = true;
+    place_ = {};
+    if (const std::optional<TreePlace>& place = line_.place()) {
+      place->relay.host.copy(place_.host.data(), place_.host.size() - 1);
+      place_.port = place->relay.port;
+      place_.heartbeat_seconds = place->heartbeat_seconds;
+    }
     for (const DatasetId& id : orders.dead) disk_.remove(id);
     Repairs wanted;
     for (const Repair& repair : orders.repairs)
@@ -121,6 +133,7 @@ class SimulatedWorker {
 
   SharedWorld& world_;
   Disk& disk_;
+  StoredPlace& place_;
   WorkerInfo info_;
   LeaderLine line_;
   std::optional<SimulatedRank> rank_;
@@ -139,8 +152,9 @@ class SimulatedWorker {
   const ClusterSettings cluster = folder.settings();
   std::deque<SimulatedWorker> workers;
   for (Index number = numbers.begin; number < numbers.end; ++number)
-    workers.emplace_back(world, number, port, cluster,
-                         LeaderLine::Parts{network, inbox, witness, shelf});
+    workers.emplace_back(
+        world, number, port, cluster,
+        LeaderLine::Parts{network, inbox, witness, shelf, place_in(world.places.at(number))});
 
   // The coordinators only try whether a storage port is open.
   network.accept(listen_on({"0.0.0.0", port}), [](const std::shared_ptr<Link>& link) {

@@ -52,6 +52,12 @@ class Toll:
         counts = Path("/proc/net/dev").read_text().partition(f"{self.device}:")[2].split()
         return Traffic(int(counts[1]) + int(counts[9]), int(counts[0]) + int(counts[8]))
 
+    def set_cut_off(self, is_cut_off: bool) -> None:
+        chains = "".join(f"chain {hook} {{ type filter hook {hook} priority 0; policy drop; }}\n"
+                         for hook in ("input", "output") if is_cut_off)
+        subprocess.run(["nsenter", f"--net=/run/netns/{self.namespace}", "nft", "-f", "-"], text=True,
+                       input=f"flush ruleset\ntable ip cut {{\n{chains}}}\n", check=True)
+
     def collect(self) -> None:
         os.nice(-10)
         paid = 0.0

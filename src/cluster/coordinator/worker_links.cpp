@@ -37,11 +37,11 @@ struct WorkerLinks::Line {
   std::shared_ptr<Link> link;
   std::shared_ptr<void> tally;  // shared by all lines that have a link, and so their count
   double opened_at = monotonic_seconds();
-  bool is_welcome = false;  // its hello named this protocol
-  // From its first heartbeat.
-  std::optional<Index> term;
+  bool is_welcome = false;    // its hello named this protocol
+  std::optional<Index> term;  // of its first heartbeat
   NodeName worker;
   Address storage;
+  std::string boot_id;
   bool replaced = false;  // by a newer link from the same worker
   Index counted_in = -1;
   double counted_at = 0;  // under the mutex
@@ -68,6 +68,7 @@ WorkerLinks::~WorkerLinks() {
   closing_ = true;
   backlog_.detach();
   lines_.clear();
+  standby_.clear();
   linked_.clear();
   sounded_.clear();
   probes_.clear();
@@ -82,12 +83,22 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
   if (!line->is_welcome) {
     HelloAnswer answer = answer_hello(frame);
     line->is_welcome = answer.is_welcome;
-    if (line->is_welcome) count_as_linked();
+    if (line->is_welcome) {
+      count_as_linked();
+      const std::lock_guard lock(mutex_);
+      line->worker = answer.caller.name;
+      line->storage = answer.caller.storage;
+      line->boot_id = answer.caller.boot_id;
+      if (!closing_) standby_[line->worker] = line;
+    }
     line->link->send(std::move(answer.frame));
     if (!line->is_welcome) line->link->close();  // what follows its hello cannot be read
     return;
   }
   if (is_echo(frame)) return count_as_linked();
+  if (asks_who_leads(frame))
+    return line->link->send(flatten(CoordinatorReply{.backlog = leaders_backlog_,
+                                                     .leads_in = term_of(election_.leadership())}));
   const auto summary = unflatten<Summary>(frame);
   const Report* const own = summary.own_report();
   heard_now_ += std::ssize(summary.reports) - Index{own != nullptr};
@@ -100,6 +111,7 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
   // A line that has had no orders has carried only searches, which state everything. Keeping it
   // spares a new leader thousands of handshakes.
   if (leadership && line->term == 0) {
+    const std::lock_guard lock(mutex_);
     line->term.reset();
     line->opened_at = monotonic_seconds();
   }
@@ -130,8 +142,6 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
       return line->link->send(
           flatten(reply_to_newcomer(info.name, *holder, monotonic_seconds() - line->opened_at)));
     line->term = leadership->term();
-    line->worker = info.name;
-    line->storage = info.storage;
     const std::lock_guard lock(mutex_);
     if (closing_) return;
     if (const auto older = std::exchange(lines_[line->worker], line)) {
@@ -148,13 +158,21 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
 // not show a crash. A storage port that refuses or drops a connection straight away does, if
 // no other coordinator can open it.
 void WorkerLinks::on_close(const std::shared_ptr<Line>& line) {
+  const auto leadership = election_.leadership();
+  const bool is_watched = leadership && leadership->view([&](const Leader& leader) {
+    return leader.has_process(line->worker, line->boot_id);
+  });
   const std::lock_guard lock(mutex_);
   linked_.erase(line);
   sounded_.erase(line);
-  const auto found = lines_.find(line->worker);
-  if (found == lines_.end() || found->second != line) return;
-  lines_.erase(found);
-  if (line->term == term_of(election_.leadership())) probe(line);
+  for (auto* const lines : {&lines_, &standby_})
+    if (const auto found = lines->find(line->worker);
+        found != lines->end() && found->second == line)
+      lines->erase(found);
+  if (!leadership || closing_ || line->replaced || lines_.contains(line->worker)) return;
+  if (line->term == leadership->term() || (line->term.value_or(0) == 0 && is_watched))
+    probe(std::make_shared<Line>(
+        Line{.term = leadership->term(), .worker = line->worker, .storage = line->storage}));
 }
 
 // A worker that died together with the last leader has no link to close.
@@ -162,7 +180,7 @@ void WorkerLinks::probe_unheard(const Leadership& leadership) {
   const Directory unheard = leadership.view(std::mem_fn(&Leader::unheard));
   const std::lock_guard lock(mutex_);
   for (const auto& [worker, storage] : unheard)
-    if (probes_.size() < kMostProbes)
+    if (probes_.size() < kMostProbes && !standby_.contains(worker))
       probe(std::make_shared<Line>(
           Line{.term = leadership.term(), .worker = worker, .storage = storage}));
 }
@@ -193,12 +211,14 @@ void WorkerLinks::send(const NodeName& worker, Bulletin bulletin) {
   heartbeat_seconds_ = bulletin.common.heartbeat_seconds;
   const auto leadership = election_.leadership();
   std::unique_lock lock(mutex_);
-  const auto found = lines_.find(worker);
-  if (found == lines_.end() || found->second->term != bulletin.common.term) return;
+  const bool stands_by = bulletin.kind == BulletinKind::summons && !lines_.contains(worker);
+  const auto& lines = stands_by ? standby_ : lines_;
+  const auto found = lines.find(worker);
+  if (found == lines.end() || (!stands_by && found->second->term != bulletin.common.term)) return;
+  const std::shared_ptr<Link> link = found->second->link;
   // Without orders a worker tries every coordinator, this one included, and so finds any successor.
   if (!leadership || leadership->is_in_doubt(found->second->opened_at))
-    return found->second->link->send(flatten(CoordinatorReply{.backlog = leaders_backlog_}));
-  const std::shared_ptr<Link> link = found->second->link;
+    return link->send(flatten(CoordinatorReply{.backlog = leaders_backlog_}));
   lock.unlock();
   if (link->backlog() > kLargestBacklog) return link->close();
   bulletin.common.ages = peers_.ages();

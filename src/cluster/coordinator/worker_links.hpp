@@ -45,7 +45,8 @@ class WorkerLinks {
   const Election& election_;
   Peers& peers_;
   std::mutex mutex_;
-  std::map<NodeName, std::shared_ptr<Line>> lines_;  // each worker's newest
+  std::map<NodeName, std::shared_ptr<Line>> lines_;    // each worker's newest with a heartbeat
+  std::map<NodeName, std::shared_ptr<Line>> standby_;  // and its newest of all
   std::set<std::shared_ptr<Line>> linked_;
   std::set<std::shared_ptr<Line>> sounded_;  // those of them whose echo is awaited
   double sounded_at_ = 0;

@@ -134,7 +134,7 @@ struct Leader::State {
   double ledger_at = 0;
 
   void take_heartbeat(Heartbeat heartbeat);
-  Hearing hear_directly(const Report& report);
+  Hearing hear_in_full(const Report& report, const NodeName& route);
   void hear_by_relay(const Report& report);
 
   void advance(double now) {
@@ -283,14 +283,17 @@ void Leader::State::take_heartbeat(Heartbeat heartbeat) {
   if (heartbeat.inventory) take_inventory(cluster, worker, std::move(*heartbeat.inventory));
 }
 
-// Only on its own link can a worker join, return or testify.
-Leader::State::Hearing Leader::State::hear_directly(const Report& report) {
+// Only on its own link, or in its introduction, can a worker join, return or testify.
+Leader::State::Hearing Leader::State::hear_in_full(const Report& report, const NodeName& route) {
+  const bool is_direct = route == report.worker;
   auto heartbeat = unflatten<Heartbeat>(report.body);
   const WorkerInfo& info = heartbeat.info;
   const Timeline::Standing standing = timeline.hear(heartbeat);
   if (namesake_of(cluster, info) != nullptr) return Hearing::ignored;
   stopped_while_behind.erase(info.name);
   if (timeline.is_behind()) return Hearing::ignored;
+  if (!is_direct && (standing != Timeline::Standing::current || !heartbeat.inventory))
+    return Hearing::ignored;
   if (standing == Timeline::Standing::abandoned) {
     if (!heartbeat.inventory) return Hearing::lacks_inventory;
     std::optional<Errands> errands = timeline.recall(*heartbeat.inventory);
@@ -302,7 +305,7 @@ Leader::State::Hearing Leader::State::hear_directly(const Report& report) {
   if (heartbeat.term > cluster.term || info.name.empty() || dispatcher.is_overtaken(report))
     return Hearing::ignored;
   take_heartbeat(std::move(heartbeat));
-  dispatcher.note_direct(report);
+  is_direct ? dispatcher.note_direct(report) : dispatcher.note_introduced(report, route);
   return Hearing::answered;
 }
 
@@ -317,13 +320,21 @@ bool Leader::on_summary(double now, const Summary& summary) {
   State& state = *state_;
   state.advance(now);
   const Report* const own = summary.own_report();
-  const State::Hearing hearing = own ? state.hear_directly(*own) : State::Hearing::answered;
+  const State::Hearing hearing =
+      own ? state.hear_in_full(*own, summary.sender) : State::Hearing::answered;
   if (state.timeline.is_behind()) state.dispatcher.forget_all();
   if (hearing != State::Hearing::answered) return hearing == State::Hearing::ignored;
   if (!state.dispatcher.hear(summary)) return true;
-  for (const Report& report : summary.reports)
-    if (report.worker != summary.sender && state.dispatcher.note_relayed(report, summary.sender))
-      state.hear_by_relay(report);
+  for (const Report& report : summary.reports) {
+    if (report.worker == summary.sender) continue;
+    if (!state.dispatcher.is_introduction(report, summary)) {
+      if (!state.timeline.is_behind() && state.dispatcher.note_relayed(report, summary.sender))
+        state.hear_by_relay(report);
+    } else if (state.hear_in_full(report, summary.sender) != State::Hearing::answered) {
+      state.dispatcher.summon(report, summary.sender);
+    }
+  }
+  if (state.timeline.is_behind()) state.dispatcher.forget_all();
   return true;
 }
 
@@ -399,7 +410,8 @@ Leader::Output Leader::take_output(double now) {
   Cluster& cluster = state_->cluster;
   if (!state_->objections.empty()) return {.replies = std::exchange(state_->objections, {})};
   if (state_->timeline.is_behind()) return state_->refuse_all();
-  if (is_listening()) return {};
+  if (is_listening())
+    return {.bulletins = state_->dispatcher.take_acknowledgements(state_->timeline.mark())};
   state_->schedule_if_due();
   Output output{.batch = state_->writer.next_batch(),
                 .bulletins = state_->dispatcher.take_bulletins(state_->timeline.mark()),
@@ -491,6 +503,11 @@ std::optional<Namesake> Leader::namesake(const WorkerInfo& info) const {
   const bool is_timed = holder->heard && !state_->timeline.stands_still();
   return Namesake{holder->info().storage,
                   is_timed ? std::optional(cluster.now - holder->heard_at) : std::nullopt};
+}
+
+bool Leader::has_process(const NodeName& name, const std::string& boot_id) const {
+  const Worker* const worker = find(state_->cluster.workers, name);
+  return worker != nullptr && !worker->record.down && worker->info().boot_id == boot_id;
 }
 
 Index Leader::count_workers_up() const {

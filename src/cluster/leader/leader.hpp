@@ -89,6 +89,8 @@ class Leader {
   std::vector<std::shared_ptr<const Errand>> errands() const;
   // While there is one, a heartbeat with `info` counts only as testimony.
   std::optional<Namesake> namesake(const WorkerInfo& info) const;
+  // Whether that is a worker which is taken to be up.
+  bool has_process(const NodeName& name, const std::string& boot_id) const;
   Index count_workers_up() const;
   // Workers that were up under the last leader, and have yet to find this one. Worth a probe.
   Directory unheard() const;

@@ -54,6 +54,7 @@ std::optional<Bulletin> Feed::next(double now, const Common& common, const JobSh
     });
   std::vector<SheetChange> changes;
   for (auto& [job, held] : subscriptions_) {
+    if (common.is_listening) break;
     const auto found = sheets.find(job);
     if (found == sheets.end()) {
       has_news = has_news || !held.pages.empty();

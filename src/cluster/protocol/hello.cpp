@@ -5,7 +5,9 @@
 namespace millrace::inline protocol {
 namespace {
 
-constexpr std::string_view kEcho = "?";  // no summary or reply is that short
+// No summary or reply is that short.
+constexpr std::string_view kEcho = "?";
+constexpr std::string_view kWhoLeads = "!";
 
 Index protocol_in(ByteView frame) { return parse_cbor(frame).value("protocol", Index{1}); }
 
@@ -18,13 +20,19 @@ std::string mismatch(Index workers, Index coordinators) {
 
 }  // namespace
 
-Bytes workers_hello() { return encode(Json{{"protocol", kProtocolVersion}}); }
+MILLRACE_JSON(Caller, name, boot_id, storage)
+
+Bytes workers_hello(const Caller& caller) {
+  return encode(Json{{"protocol", kProtocolVersion}, {"caller", caller}});
+}
 
 HelloAnswer answer_hello(ByteView hello) {
   const Index workers = protocol_in(hello);
   Json answer{{"protocol", kProtocolVersion}};
-  if (workers != kProtocolVersion) answer["refusal"] = mismatch(workers, kProtocolVersion);
-  return {workers == kProtocolVersion, encode(answer)};
+  if (workers == kProtocolVersion)
+    return {true, encode(answer), parse_cbor(hello).at("caller").get<Caller>()};
+  answer["refusal"] = mismatch(workers, kProtocolVersion);
+  return {false, encode(answer)};
 }
 
 std::optional<std::string> refusal_in(ByteView answer) {
@@ -35,5 +43,8 @@ std::optional<std::string> refusal_in(ByteView answer) {
 
 Bytes echo_frame() { return {kEcho.begin(), kEcho.end()}; }
 bool is_echo(ByteView frame) { return text_of(frame) == kEcho; }
+
+Bytes who_leads_frame() { return {kWhoLeads.begin(), kWhoLeads.end()}; }
+bool asks_who_leads(ByteView frame) { return text_of(frame) == kWhoLeads; }
 
 }  // namespace millrace::inline protocol

@@ -7,6 +7,8 @@
 
 #include "base/bytes.hpp"
 #include "base/numbers.hpp"
+#include "messages/address.hpp"
+#include "saving/dataset.hpp"
 
 namespace millrace::inline protocol {
 
@@ -14,11 +16,18 @@ namespace millrace::inline protocol {
 // with each release whose messages, cases or datasets the one before would misread.
 inline constexpr Index kProtocolVersion = 4;
 
-Bytes workers_hello();
+// A worker that reports by a relay may never say more on its link.
+struct Caller {
+  NodeName name;
+  std::string boot_id;
+  Address storage;
+};
+Bytes workers_hello(const Caller& caller);
 
 struct HelloAnswer {
   bool is_welcome = false;
   Bytes frame;
+  Caller caller;  // if it is welcome
 };
 HelloAnswer answer_hello(ByteView hello);
 
@@ -28,5 +37,9 @@ std::optional<std::string> refusal_in(ByteView answer);
 // A coordinator may send this at any later time, and the worker sends it back.
 Bytes echo_frame();
 bool is_echo(ByteView frame);
+
+// A worker may send this at any later time, and gets CoordinatorReply::leads_in.
+Bytes who_leads_frame();
+bool asks_who_leads(ByteView frame);
 
 }  // namespace millrace::inline protocol

@@ -5,6 +5,10 @@
 // A *session* is an unbroken run of these between one worker and one parent. Within it a bulletin
 // has only what has changed. Whenever anything may have been lost on the way, the worker begins a
 // new session by saying what it holds, and heeds no bulletin until the leader has heard that.
+//
+// The tree outlasts its leader. Only the workers at the top look for the next, and word of it goes
+// down. Each worker below then *introduces* itself through its relay, with all that a search
+// states.
 #pragma once
 
 #include "cluster/protocol/job_sheet.hpp"
@@ -14,6 +18,8 @@ namespace millrace::inline protocol {
 
 // Tells apart the processes that have had one name.
 inline Digest process_of(const WorkerInfo& info) { return checksum(bytes_of(info.boot_id)); }
+
+using LeaderId = std::pair<Index, Index>;  // the era of its records, and its term
 
 // One worker's heartbeat or lease, on its way to the leader.
 struct Report {
@@ -26,6 +32,7 @@ struct Report {
   bool is_urgent = false;  // otherwise a relay lets it wait for others
   bool is_lease = false;
   Bytes body;
+  NodeName relay;  // the first that passed it on, unless it is a lease
 };
 
 using HeldSheets = std::map<JobId, std::vector<Digest>>;  // the digests of their pages
@@ -38,6 +45,7 @@ struct Summary {
   Index after = 0;    // the number of the one before, once the session has been answered
   std::optional<HeldSheets> held;  // until the session has been answered
   std::vector<Report> reports;     // the sender's own is the first, if it has one
+  LeaderId leader;                 // of whom every worker had heard before it made its report
 
   const Report* own_report() const {
     return !reports.empty() && reports.front().worker == sender ? reports.data() : nullptr;
@@ -74,10 +82,14 @@ struct Common {
   DiskAges ages;
   double backlog = 0;     // seconds for which the leader now takes to get to a summary
   RevokedTokens revoked;  // the latest
+  // The leader has yet to learn whether its records are the newest. It acknowledges summaries, so
+  // that the workers below can testify, but nothing that it says is an order.
+  bool is_listening = false;
 
+  LeaderId leader() const { return {mark.era, term}; }
   // Whether it should not wait for the answer to a heartbeat.
   bool is_news_after(const Common& before) const {
-    return era != before.era || jobs_run != before.jobs_run;
+    return era != before.era || jobs_run != before.jobs_run || is_listening != before.is_listening;
   }
 };
 
@@ -91,7 +103,7 @@ struct SheetChange {
 enum class BulletinKind {
   orders,
   wait,     // the relay lives, and has had no answer either
-  restart,  // the parent cannot go on with this session
+  restart,  // the parent cannot go on with this session, perhaps for it has a new leader
   summons,  // from the leader, in no session: the worker is overdue, and is to call directly
 };
 
@@ -104,6 +116,7 @@ struct Bulletin {
   Index heard = 0;   // the leader has had every summary of the session up to this one
   std::vector<SheetChange> sheets;  // all that the worker and those below it need, changed or not
   std::vector<Envelope> envelopes;
+  Index relays_above = 0;  // in a wait: those above the relay, which would doubt the leader first
 };
 
 using Bulletins = std::vector<std::pair<NodeName, Bulletin>>;
@@ -113,6 +126,7 @@ struct CoordinatorReply {
   std::optional<Bulletin> bulletin;  // only from the leader
   std::string refusal;               // why the worker may not join, and must end
   double backlog = 0;                // as in Common
+  Index leads_in = 0;                // the term, if it was asked who leads, and does
 };
 
 MILLRACE_HAS_JSON(BulletinKind);

@@ -4,7 +4,6 @@
 
 #include "base/error.hpp"
 #include "cluster/protocol/flat.hpp"
-#include "cluster/protocol/hello.hpp"
 
 namespace millrace::inline worker {
 namespace {
@@ -14,7 +13,12 @@ constexpr Seconds kConnectTimeout{8};
 // Thousands of calls may be ahead of its own. If all gave up and called again, a coordinator would
 // only ever reach calls that had been given up.
 constexpr double kQueueSeconds = 60;
-constexpr double kLongestStandbyDelaySeconds = 30;
+// Thousands must not call a coordinator at once. This is for each second of the period.
+constexpr double kStandbySpreadSeconds = 30;
+// Unanswered for this long, a worker at the top of the tree asks the others whether they lead.
+constexpr double kSuspicionSeconds = 1;
+constexpr double kAskingGapSeconds = 0.25;
+constexpr double kPeriodsToTrustARelay = 10;  // which says that no coordinator answers
 constexpr double kInventorySeconds = 30;
 // For a leader to read every worker's inventory at its ease. The period follows their number.
 constexpr double kPeriodsForEachDataset = 0.04;
@@ -29,9 +33,17 @@ LeaderLine::LeaderLine(const WorkerInfo& info, const ClusterSettings& cluster, c
       inbox_(parts.inbox),
       witness_(parts.witness),
       on_orders_(std::move(on_orders)),
-      node_(info, parts.shelf),
-      links_(node_, network_, inbox_, std::bind_front(&LeaderLine::on_bulletin, this)) {
-  for (const auto& coordinator : cluster.coordinators) coordinators_.push_back({coordinator.nodes});
+      node_(info, parts.shelf, parts.place),
+      links_(node_, network_, inbox_, std::bind_front(&LeaderLine::on_bulletin, this)),
+      caller_{info.name, info.boot_id, info.storage} {
+  for (const auto& coordinator : cluster.coordinators)
+    coordinators_.push_back(
+        {.address = coordinator.nodes, .standby_at = monotonic_seconds() + standby_delay(0)});
+}
+
+double LeaderLine::standby_delay(double least_spread) const {
+  const double spread = least_spread + kStandbySpreadSeconds * (period() - kHeartbeatSeconds);
+  return spread * std::ldexp(static_cast<double>(checksum(random_bytes(8))), -64);
 }
 
 double LeaderLine::seconds_without_quorum() const {
@@ -43,17 +55,38 @@ double LeaderLine::seconds_without_quorum() const {
 
 void LeaderLine::tend() {
   const double now = monotonic_seconds();
+  node_.set_without_quorum(is_searching() && seconds_without_quorum() > 2 * period());
   node_.tend(now);
-  if (node_.take_lost_inventory())
-    for (Coordinator& coordinator : coordinators_) coordinator.inventory.reset();
+  if (node_.take_lost_inventory()) forget_inventories();
   if (node_.take_doubt()) lose_leader();
   // The leader does not answer a heartbeat that a relayed one has overtaken.
   if (leader_ != nullptr && node_.parent()) leader_->unanswered_since.reset();
-  if (leader_ != nullptr && now >= node_.reports_due()) {
+  for (Coordinator& coordinator : coordinators_)
+    if (!is_searching() && !coordinator.link && now >= coordinator.standby_at) connect(coordinator);
+  ask_who_leads(now);
+  if (!is_searching() && now >= node_.reports_due()) {
     const Summary summary = node_.pass_up(now);
     node_.parent() ? links_.send(summary) : leader_->link->send(flatten(summary));
   }
   links_.tend(now);
+}
+
+// Unlike a search, this ends no session, so it costs nothing if the leader was only slow.
+void LeaderLine::ask_who_leads(double now) {
+  const bool is_at_the_top = !node_.parent() && !node_.place();
+  const double patience = is_at_the_top ? kSuspicionSeconds : kPeriodsToTrustARelay * period();
+  if (is_searching() || node_.seconds_unanswered(now) < patience ||
+      now < asked_at_ + (is_at_the_top ? kAskingGapSeconds : patience))
+    return;
+  asked_at_ = now;
+  for (Coordinator& other : coordinators_)
+    if (other.link && other.has_said_hello && (&other != leader_ || node_.parent()))
+      other.link->send(who_leads_frame());
+}
+
+void LeaderLine::forget_inventories() {
+  for (Coordinator& coordinator : coordinators_) coordinator.inventory = {};
+  relayed_inventory_ = {};
 }
 
 double LeaderLine::rest() const {
@@ -63,34 +96,34 @@ double LeaderLine::rest() const {
 double LeaderLine::delay(bool has_news) const {
   if (!node_.may_beat()) return period();
   double gap = period();
-  if (leader_ == nullptr) {
-    // A search costs every coordinator as much as a heartbeat costs the leader.
-    const double restraint = searches_ > 0 ? period() - kHeartbeatSeconds : 0;
+  if (is_searching()) {
+    // A search costs every coordinator as much as a heartbeat costs the leader. But the few at the
+    // top of the tree search for all.
+    const double restraint = searches_ > 0 && node_.place() ? period() - kHeartbeatSeconds : 0;
     gap = restraint + std::min(kSearchGapSeconds * searches_, kHeartbeatSeconds / 2);
-  } else if (node_.needs_heartbeat() || (has_news && !leader_->unanswered_since)) {
+  } else if (node_.needs_heartbeat() ||
+             (has_news && (node_.parent() || !leader_->unanswered_since))) {
     gap = kLeastGapSeconds;
   }
   return std::max(sent_at_ + gap, node_.beats_no_sooner()) - monotonic_seconds();
 }
 
 void LeaderLine::lose_leader() {
-  if (std::exchange(leader_, nullptr) != nullptr) node_.begin_search();
+  if (std::exchange(leader_, nullptr) != nullptr && !node_.parent()) node_.begin_search();
 }
 
 void LeaderLine::send(Heartbeat heartbeat) {
   const double now = monotonic_seconds();
   if (leader_ != nullptr && leader_->silence(now) > kSearchAfterPeriods * period()) lose_leader();
-  if (leader_ == nullptr && heartbeat.ranks.empty()) require_same_protocol();
-  searches_ = leader_ == nullptr ? searches_ + 1 : 0;
+  if (is_searching() && heartbeat.ranks.empty()) require_same_protocol();
+  searches_ = is_searching() ? searches_ + 1 : 0;
   heartbeat.testimony = witness_.testimony();
-  if (leader_ == nullptr) {
+  if (!has_leader()) {
     heartbeat.receipts = witness_.receipts();
   } else {
     heartbeat.testimony->ages.clear();
     heartbeat.testimony->revoked.clear();
   }
-  for (Coordinator& coordinator : coordinators_)
-    if (!coordinator.link && now >= coordinator.standby_at) connect(coordinator);
   if (node_.parent())
     send_by_relay(now, std::move(heartbeat));
   else
@@ -99,11 +132,11 @@ void LeaderLine::send(Heartbeat heartbeat) {
 }
 
 void LeaderLine::send_by_relay(double now, Heartbeat heartbeat) {
-  if (has_inventory(*leader_, heartbeat)) {
-    heartbeat.inventory.reset();
-  } else {
-    leader_->inventory = heartbeat.inventory;
-    leader_->inventory_at = now;
+  SentInventory& sent = leader_ != nullptr ? leader_->inventory : relayed_inventory_;
+  if (has_inventory(sent, heartbeat)) heartbeat.inventory.reset();
+  if (heartbeat.inventory) {
+    forget_inventories();
+    sent = {heartbeat.inventory, now};
   }
   links_.send(node_.beat(now, heartbeat, now < sent_at_ + period()));
 }
@@ -122,27 +155,27 @@ void LeaderLine::send_directly(double now, Heartbeat heartbeat) {
     coordinator.session = node_.session();
     coordinator.repeat_at = now + std::max(period(), coordinator.silence(now));
     if (!coordinator.unanswered_since) coordinator.unanswered_since = now;
-    if (has_inventory(coordinator, heartbeat)) {
+    if (has_inventory(coordinator.inventory, heartbeat)) {
       auto inventory = std::exchange(heartbeat.inventory, std::nullopt);
       coordinator.link->send(flatten(node_.beat(now, heartbeat, true)));
       heartbeat.inventory = std::move(inventory);
       continue;
     }
     coordinator.link->send(flatten(node_.beat(now, heartbeat, true)));
-    coordinator.inventory = heartbeat.inventory;
-    coordinator.inventory_at = now;
+    coordinator.inventory = {heartbeat.inventory, now};
+    relayed_inventory_ = {};
   }
 }
 
 // A leader that does not answer may have ignored it. But it may also be behind, and would then fall
 // further behind for every repeat.
-bool LeaderLine::has_inventory(const Coordinator& coordinator, const Heartbeat& heartbeat) const {
-  if (!heartbeat.inventory || coordinator.inventory != heartbeat.inventory) return false;
+bool LeaderLine::has_inventory(const SentInventory& sent, const Heartbeat& heartbeat) const {
+  if (!heartbeat.inventory || sent.datasets != heartbeat.inventory) return false;
   const auto datasets = static_cast<double>(heartbeat.inventory->size());
   const double stretch = std::max(backlog_ / kHeartbeatSeconds, 1.0);
-  return (monotonic_seconds() - coordinator.inventory_at) / stretch <
+  return (monotonic_seconds() - sent.at) / stretch <
          std::max(kPeriodsForEachDataset * datasets * period(),
-                  leader_ != nullptr ? kInventorySeconds : 0);
+                  has_leader() ? kInventorySeconds : 0);
 }
 
 void LeaderLine::connect(Coordinator& coordinator) {
@@ -175,16 +208,15 @@ void LeaderLine::connect(Coordinator& coordinator) {
     });
   };
   coordinator.link->start({on_frame, on_close});
-  coordinator.link->send(workers_hello());
+  coordinator.link->send(workers_hello(caller_));
 }
 
 void LeaderLine::disconnect(Coordinator& coordinator) {
   coordinator.link->close();
   coordinator.link.reset();
-  coordinator.standby_at =
-      monotonic_seconds() + kLongestStandbyDelaySeconds * random_bytes(1)[0] / 255;
+  coordinator.standby_at = monotonic_seconds() + standby_delay(kStandbySpreadSeconds);
   coordinator.unanswered_since.reset();
-  coordinator.inventory.reset();
+  coordinator.inventory = {};
   if (leader_ == &coordinator) lose_leader();
 }
 
@@ -212,33 +244,39 @@ void LeaderLine::on_reply(Coordinator& coordinator, CoordinatorReply reply) {
   coordinator.answered_at = monotonic_seconds();
   backlog_ = reply.backlog;
   node_.expect_delay(backlog_);
-  const std::pair obeyed(witness_.testimony().mark.era, term_);
+  if (reply.leads_in > (node_.parent() ? 0 : node_.common().term) && !is_searching()) {
+    leader_ = nullptr;
+    node_.begin_search();
+  }
+  const LeaderId obeyed(witness_.testimony().mark.era, term());
   const Common* const common = reply.bulletin ? &reply.bulletin->common : nullptr;
   // Only a leader keeps an inventory, and only from a worker that is in its era.
-  if (common == nullptr || common->mark.era != obeyed.first) coordinator.inventory.reset();
-  if (common == nullptr || std::pair(common->mark.era, common->term) < obeyed) {
+  if (common == nullptr || common->mark.era != obeyed.first) coordinator.inventory = {};
+  if (common == nullptr || common->leader() < obeyed) {
     if (leader_ == &coordinator) lose_leader();
     return;
   }
-  if (leader_ != &coordinator || common->term != term_) {
+  if (leader_ != &coordinator || common->term != leaders_term_) {
     lose_leader();
     leader_ = &coordinator;
-    term_ = common->term;
+    leaders_term_ = common->term;
     is_fresh_ = true;
-    spdlog::info("following {} in term {}", coordinator.address.text(), term_);
+    spdlog::info("following {} in term {}", coordinator.address.text(), leaders_term_);
   }
   on_bulletin(std::move(*reply.bulletin));
 }
 
 void LeaderLine::on_bulletin(Bulletin bulletin) {
   const double now = monotonic_seconds();
+  const Index term_before = term();
   const std::optional<Orders> orders = node_.on_bulletin(now, std::move(bulletin));
+  if (node_.parent() && node_.common().term != leaders_term_) leader_ = nullptr;
   if (!orders) return;
   ordered_at_ = now;
   backlog_ = node_.common().backlog;
   witness_.note(orders->mark, node_.common().ages, node_.common().revoked);
   links_.tend(now);  // those below should not wait while it starts a solver
-  on_orders_(*orders, std::exchange(is_fresh_, false));
+  on_orders_(*orders, std::exchange(is_fresh_, false) || term() != term_before);
 }
 
 }  // namespace millrace::inline worker

@@ -8,6 +8,7 @@
 
 #include "base/inbox.hpp"
 #include "cluster/protocol/cluster_settings.hpp"
+#include "cluster/protocol/hello.hpp"
 #include "cluster/worker/tree_links.hpp"
 #include "cluster/worker/witness.hpp"
 #include "messages/link.hpp"
@@ -16,8 +17,8 @@ namespace millrace::inline worker {
 
 // Heartbeats go to the leader, directly or by a relay, while it answers, and otherwise to every
 // coordinator. A silent link stays open for a long while, because the leader takes a closed one for
-// a crash. Links to the others are kept open too, so that a new leader does not begin with
-// thousands of handshakes.
+// a crash. Links to the others are kept open too, so that a search does not begin with handshakes.
+// A worker that has a relay opens them at its leisure.
 //
 // A coordinator may be slow to answer because it has too many heartbeats, so one that owes an
 // answer is sent ever fewer. Nor is a link given up for a delay that the leader's backlog explains.
@@ -31,6 +32,7 @@ class LeaderLine {
     Inbox& inbox;
     Witness& witness;
     SheetShelf& shelf;
+    std::optional<TreePlace> place;  // of its last process
   };
 
   // `on_orders` runs from the inbox, and never for a term lower than an earlier one.
@@ -43,8 +45,9 @@ class LeaderLine {
   void tend();
   double rest() const;
 
-  Index term() const { return node_.common().term; }  // of the last orders
-  bool has_leader() const { return leader_ != nullptr; }
+  Index term() const { return node_.term(); }  // of the last orders
+  bool has_leader() const { return node_.parent() ? node_.is_introduced() : leader_ != nullptr; }
+  const std::optional<TreePlace>& place() const { return node_.place(); }
   // Since it last heard from a leader, or from enough coordinators to elect one.
   double seconds_without_quorum() const;
 
@@ -55,6 +58,10 @@ class LeaderLine {
   void send(Heartbeat heartbeat);
 
  private:
+  struct SentInventory {
+    std::optional<std::vector<DatasetId>> datasets;  // nothing if that was in vain
+    double at = 0;
+  };
   struct Coordinator {
     Address address;
     std::shared_ptr<Link> link;
@@ -63,8 +70,7 @@ class LeaderLine {
     double repeat_at = 0;  // while it has not answered
     double answered_at = 0;
     double standby_at = 0;  // when to open a link to it again, if another leads
-    std::optional<std::vector<DatasetId>> inventory;  // as last sent, unless that was in vain
-    double inventory_at = 0;
+    SentInventory inventory;
     Index session = 0;  // of the last heartbeat that it was sent
     bool has_refused_key = false;
     std::optional<std::string> mismatch;  // of protocols, by its last hello
@@ -73,7 +79,11 @@ class LeaderLine {
     double silence(double now) const { return now - unanswered_since.value_or(now); }
   };
 
-  bool has_inventory(const Coordinator& coordinator, const Heartbeat& heartbeat) const;
+  bool is_searching() const { return leader_ == nullptr && !node_.parent(); }
+  bool has_inventory(const SentInventory& sent, const Heartbeat& heartbeat) const;
+  void forget_inventories();
+  double standby_delay(double least_spread) const;
+  void ask_who_leads(double now);
   void connect(Coordinator& coordinator);
   void disconnect(Coordinator& coordinator);
   void send_by_relay(double now, Heartbeat heartbeat);
@@ -92,10 +102,13 @@ class LeaderLine {
   TreeNode node_;
   TreeLinks links_;
   std::vector<Coordinator> coordinators_;
-  Coordinator* leader_ = nullptr;
-  Index term_ = 0;
-  bool is_fresh_ = false;  // it has found a leader, and has yet to obey it
-  double backlog_ = 0;     // of the leader, as any coordinator last gave it
+  Caller caller_;
+  Coordinator* leader_ = nullptr;    // one that has a relay need not know
+  Index leaders_term_ = 0;           // of that one
+  SentInventory relayed_inventory_;  // to a leader that it does not know
+  double asked_at_ = 0;              // who leads
+  bool is_fresh_ = false;            // it has found a leader, and has yet to obey it
+  double backlog_ = 0;               // of the leader, as any coordinator last gave it
   double sent_at_ = 0;
   double ordered_at_ = 0;
   int searches_ = 0;  // heartbeats since there was last a leader

@@ -10,10 +10,14 @@ constexpr double kUrgentGapSeconds = 0.02;
 }  // namespace
 
 void Relay::say(const NodeName& child, BulletinKind kind, Index session) {
-  bulletins_.emplace_back(child, Bulletin{kind, session, common_});
+  bulletins_.emplace_back(
+      child,
+      Bulletin{.kind = kind, .session = session, .common = common_, .relays_above = relays_above_});
 }
 
 void Relay::on_summary(double now, Summary summary) {
+  if (summary.leader != common_.leader())
+    return say(summary.sender, BulletinKind::restart, summary.session);
   Child& child = children_[summary.sender];
   const Feed::Hearing hearing = child.feed.hear(now, summary);
   if (hearing == Feed::Hearing::stale) return;
@@ -37,6 +41,11 @@ void Relay::restart() {
   routes_.clear();
   reports_.clear();
   due_ = std::numeric_limits<double>::infinity();
+}
+
+void Relay::follow(const Common& common) {
+  common_ = common;
+  restart();
 }
 
 void Relay::pass_up(double now, Summary& summary) {

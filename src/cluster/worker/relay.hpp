@@ -18,8 +18,11 @@ class Relay {
   void forget(const NodeName& child) { children_.erase(child); }
   // Its own session has ended, and with it those of all below.
   void restart();
-  // Of the leader, as it tells those who wait.
+  // It has heard of another leader, to which all below must introduce themselves.
+  void follow(const Common& common);
+  // These two are what it tells those who wait.
   void set_backlog(double seconds) { common_.backlog = seconds; }
+  void set_relays_above(Index count) { relays_above_ = count; }
 
   // When the reports that are waiting should go up. Infinite if there are none.
   double reports_due() const { return due_; }
@@ -53,6 +56,7 @@ class Relay {
   double due_ = std::numeric_limits<double>::infinity();
   double passed_at_ = 0;
   Common common_;
+  Index relays_above_ = 0;
   Bulletins bulletins_;
 };
 

@@ -12,13 +12,21 @@ constexpr double kLeastShunSeconds = 10;
 constexpr double kLongestShunSeconds = 40;
 constexpr double kGreetingSeconds = 0.5;
 constexpr std::size_t kMostUnanswered = 64;
-
-std::pair<Index, Index> leader_of(const Common& common) { return {common.mark.era, common.term}; }
+// A relay that starts with it may be this much later, for each second by which the period is long.
+constexpr double kReturnPeriods = 3;
+// Workers that return to the relays of different times may form a ring, which counts up to this.
+constexpr Index kMostRelaysAbove = 8;
 
 }  // namespace
 
-TreeNode::TreeNode(const WorkerInfo& info, SheetShelf& shelf)
-    : name_(info.name), process_(process_of(info)), own_(info.mesh, shelf) {}
+TreeNode::TreeNode(const WorkerInfo& info, SheetShelf& shelf, std::optional<TreePlace> place)
+    : name_(info.name),
+      process_(process_of(info)),
+      own_(info.mesh, shelf),
+      place_(std::move(place)),
+      is_returning_(place_.has_value()) {
+  if (place_) common_.heartbeat_seconds = place_->heartbeat_seconds;
+}
 
 void TreeNode::restart(std::optional<Address> parent) {
   // A link to a coordinator loses nothing while it is open, unless a relayed report overtakes it.
@@ -30,6 +38,8 @@ void TreeNode::restart(std::optional<Address> parent) {
   has_begun_ = false;
   last_in_session_ = 0;
   silent_since_.reset();
+  unanswered_since_.reset();
+  relays_above_ = 0;
   // It has passed nothing on in a session that was never answered.
   if (std::exchange(bulletins_, 0) > 0) relay_.restart();
 }
@@ -70,16 +80,32 @@ void TreeNode::expect_delay(double backlog) {
   relay_.set_backlog(common_.backlog);
 }
 
+void TreeNode::try_to_return(double now) {
+  const double patience =
+      kGreetingSeconds + kReturnPeriods * (common_.heartbeat_seconds - kHeartbeatSeconds);
+  returning_since_ = returning_since_.value_or(now);
+  is_returning_ = !is_greeted_ && now < *returning_since_ + patience;
+  if (is_greeted_) restart(next_relay_);
+  if (!is_returning_) return approach(std::nullopt);
+  if (next_relay_ || now < recall_at_) return;
+  recall_at_ = now + kGreetingSeconds;
+  approach(place_->relay);
+}
+
 void TreeNode::tend(double now) {
+  if (is_returning_) try_to_return(now);
+  // If both it and its former relay miss the coordinators, those below would hardly do better.
+  relay_.set_relays_above(parent_ ? relays_above_ + 1 : Index{has_doubted_ && is_without_quorum_});
   if (parent_) {
     const double longest = kSearchAfterPeriods * common_.heartbeat_seconds +
                            kRelayPatienceSeconds / 2 + 2 * common_.backlog;
-    if (!unanswered_.empty() && now - unanswered_.front().at > longest) doubts_leader_ = true;
+    if (!unanswered_.empty() && now - std::max(unanswered_.front().at, spared_until_) > longest)
+      doubts_leader_ = has_doubted_ = true;
     // In a large cluster, the leader could not take all who leave relays that are merely busy.
     const double patience = std::max(kRelayPatienceSeconds, common_.heartbeat_seconds / 2);
     if (doubts_leader_ || now - silent_since_.value_or(now) > patience) return leave_relay(now);
   }
-  if (bulletins_ == 0) return;
+  if (bulletins_ == 0 || common_.is_listening) return;
   const std::optional<Address>& named = own_.letter().relay;
   const bool wants_leader = !named || (named == shunned_ && now < shunned_until_);
   if (!next_relay_) greeting_due_ = now + kGreetingSeconds;
@@ -92,12 +118,20 @@ void TreeNode::tend(double now) {
 
 Summary TreeNode::next_summary(double now) {
   silent_since_ = silent_since_.value_or(now);
+  unanswered_since_ = unanswered_since_.value_or(now);
   Summary summary{name_, process_, session_, ++summaries_};
+  summary.leader = common_.leader();
   if (bulletins_ == 0)
     summary.held = own_.held();
   else
     summary.after = std::exchange(last_in_session_, summary.number);
   return summary;
+}
+
+void TreeNode::add_relayed(double now, Summary& summary) {
+  relay_.pass_up(now, summary);
+  for (Report& report : summary.reports)
+    if (!report.is_lease && report.relay.empty() && report.worker != name_) report.relay = name_;
 }
 
 Summary TreeNode::beat(double now, const Heartbeat& heartbeat, bool is_news) {
@@ -116,7 +150,7 @@ Summary TreeNode::beat(double now, const Heartbeat& heartbeat, bool is_news) {
   has_begun_ = true;
   if (unanswered_.size() == kMostUnanswered) unanswered_.pop_front();
   unanswered_.push_back({summary.number, now, state, heartbeat.inventory.has_value()});
-  if (bulletins_ > 0) relay_.pass_up(now, summary);
+  if (bulletins_ > 0) add_relayed(now, summary);
   return summary;
 }
 
@@ -126,7 +160,7 @@ double TreeNode::reports_due() const {
 
 Summary TreeNode::pass_up(double now) {
   Summary summary = next_summary(now);
-  relay_.pass_up(now, summary);
+  add_relayed(now, summary);
   return summary;
 }
 
@@ -134,24 +168,45 @@ bool TreeNode::is_own(const Envelope& envelope) const {
   return envelope.process == process_ && envelope.worker == name_;
 }
 
-// A worker follows a leader only once it has spoken to it directly.
+// A worker follows a leader only once it has introduced itself.
 bool TreeNode::must_call_leader(const Bulletin& bulletin) const {
-  return leader_of(bulletin.common) != leader_of(common_) ||
+  return bulletin.common.leader() != common_.leader() ||
          std::ranges::any_of(bulletin.envelopes, [&](const Envelope& envelope) {
            return envelope.is_summons && is_own(envelope);
          });
 }
 
+void TreeNode::follow(const Common& common) {
+  common_ = common;
+  is_introduced_ = false;
+  known_state_.reset();
+  shunned_.reset();
+  relay_.follow(common);
+}
+
+void TreeNode::on_wait(double now, const Bulletin& bulletin) {
+  if (silent_since_) silent_since_ = now;
+  expect_delay(bulletin.common.backlog);
+  relays_above_ = bulletin.relays_above;
+  if (relays_above_ > 0 && relays_above_ < kMostRelaysAbove) spared_until_ = now;
+}
+
 std::optional<Orders> TreeNode::on_bulletin(double now, Bulletin bulletin) {
   if (bulletin.kind == BulletinKind::summons) leave_relay(now);
   if (bulletin.session != session_) return std::nullopt;
+  const LeaderId leader = bulletin.common.leader();
   if (bulletin.kind == BulletinKind::wait) {
-    if (silent_since_) silent_since_ = now;
-    expect_delay(bulletin.common.backlog);
+    on_wait(now, bulletin);
+  } else if (bulletin.kind == BulletinKind::restart && parent_ && leader != common_.leader()) {
+    if (leader < obeyed_) return leave_relay(now), std::nullopt;
+    follow(bulletin.common);
+    has_lost_inventory_ = true;
+    restart(parent_);
   } else if (bulletin.kind == BulletinKind::orders && parent_ && must_call_leader(bulletin)) {
-    doubts_leader_ = leader_of(bulletin.common) > leader_of(common_);
+    doubts_leader_ = leader > common_.leader();
     leave_relay(now);
-  } else if (bulletin.number == bulletins_ + 1 && own_.take_sheets(bulletin.sheets)) {
+  } else if (bulletin.number == bulletins_ + 1 &&
+             (bulletin.common.is_listening || own_.take_sheets(bulletin.sheets))) {
     return take_orders(now, std::move(bulletin));
   } else {
     restart(parent_);
@@ -162,19 +217,25 @@ std::optional<Orders> TreeNode::on_bulletin(double now, Bulletin bulletin) {
 std::optional<Orders> TreeNode::take_orders(double now, Bulletin bulletin) {
   ++bulletins_;
   silent_since_ = bulletin.heard < summaries_ ? std::optional(now) : std::nullopt;
+  unanswered_since_ = silent_since_;
   bool concerns_it = bulletins_ == 1 || bulletin.common.is_news_after(common_);
-  if (leader_of(bulletin.common) != leader_of(common_)) shunned_.reset();
+  if (bulletin.common.leader() != common_.leader()) follow(bulletin.common);
   common_ = bulletin.common;
+  is_introduced_ = true;
+  has_doubted_ = false;
   for (; !unanswered_.empty() && unanswered_.front().number <= bulletin.heard;
        unanswered_.pop_front()) {
     known_state_ = unanswered_.front().steady_state;
-    rights_until_ = unanswered_.front().at + kRightsLeaseSeconds;
+    if (!common_.is_listening) rights_until_ = unanswered_.front().at + kRightsLeaseSeconds;
     concerns_it = true;
   }
   for (const Envelope& envelope : bulletin.envelopes)
     if (is_own(envelope)) own_.take(envelope);
   relay_.pass_down(now, std::move(bulletin), own_.sheets());
-  if (!concerns_it && !own_.has_changed()) return std::nullopt;
+  if (common_.is_listening || (!concerns_it && !own_.has_changed())) return std::nullopt;
+  obeyed_ = common_.leader();
+  const std::optional<Address>& named = own_.letter().relay;
+  place_ = named ? std::optional(TreePlace{*named, common_.heartbeat_seconds}) : std::nullopt;
   Orders orders = own_.derive(common_);
   orders.rights_until = rights_until_;
   return orders;

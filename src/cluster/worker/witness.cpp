@@ -5,6 +5,7 @@
 
 #include "base/clock.hpp"
 #include "base/json.hpp"
+#include "cluster/protocol/hello.hpp"
 
 namespace millrace::inline worker {
 namespace {
@@ -18,6 +19,7 @@ constexpr std::size_t kFileBytes = 512;
 Path trace_of(Path file) { return file.replace_extension("written"); }
 
 Path receipts_beside(Path file) { return file.replace_filename("receipts.json"); }
+Path place_beside(Path file) { return file.replace_filename("relay.json"); }
 
 std::string text_of(const Path& file) {
   return std::filesystem::exists(file) ? read_file(file) : "";
@@ -52,6 +54,15 @@ Receipts read_receipts(const Path& file, std::uint64_t cluster) {
   return stored ? stored->get<Receipts>() : Receipts();
 }
 
+// A relay of another protocol could not say so.
+std::optional<TreePlace> read_place(const Path& file, std::uint64_t cluster) {
+  const std::optional<Json> stored = checked("place", file, text_of(file), cluster);
+  if (!stored || stored->is_null() || stored->at("protocol") != kProtocolVersion)
+    return std::nullopt;
+  return TreePlace{stored->at("relay").get<Address>(),
+                   stored->at("heartbeat_seconds").get<double>()};
+}
+
 }  // namespace
 
 Witness::Witness(Path file, const ClusterKey& key)
@@ -60,6 +71,7 @@ Witness::Witness(Path file, const ClusterKey& key)
       latest_(read_testimony(file_, cluster_)),
       stored_(latest_),
       receipts_(read_receipts(receipts_beside(file_), cluster_)),
+      place_(read_place(place_beside(file_), cluster_)),
       writer_(std::bind_front(&Witness::keep_writing, this)) {}
 
 void Witness::note(const Mark& mark, const DiskAges& ages, const RevokedTokens& revoked) {
@@ -86,7 +98,23 @@ void Witness::when_durable(std::function<void()> act) {
 void Witness::keep(const Receipts& receipts) {
   bool is_news = false;
   for (const Receipt& receipt : receipts) is_news |= add_receipt(receipts_, receipt);
-  if (is_news) when_durable([this, all = receipts_] { write(all); });
+  if (is_news)
+    when_durable([this, all = receipts_] { write(receipts_beside(file_), "receipts", all); });
+}
+
+// The period changes with each worker that joins a large cluster.
+void Witness::keep(const std::optional<TreePlace>& place) {
+  const auto roughly = [](std::optional<TreePlace> exact) {
+    if (exact) exact->heartbeat_seconds = std::floor(2 * exact->heartbeat_seconds) / 2;
+    return exact;
+  };
+  if (std::exchange(place_, roughly(place)) == roughly(place)) return;
+  Json stored;
+  if (place_)
+    stored = {{"protocol", kProtocolVersion},
+              {"relay", place_->relay},
+              {"heartbeat_seconds", place_->heartbeat_seconds}};
+  when_durable([this, stored] { write(place_beside(file_), "place", stored); });
 }
 
 void Witness::keep_writing(const std::stop_token& stop) {
@@ -125,10 +153,9 @@ void Witness::write(const Testimony& testimony) const {
 }
 
 // A receipt that is lost costs no data: restored records then wait for what it covered.
-void Witness::write(const Receipts& receipts) const {
+void Witness::write(const Path& file, const char* name, const Json& contents) const {
   try {
-    write_file_durably(receipts_beside(file_),
-                       bytes_of(with_checksum("receipts", receipts, cluster_)));
+    write_file_durably(file, bytes_of(with_checksum(name, contents, cluster_)));
   } catch (const std::system_error& error) {
     spdlog::warn("{}", error.what());
   }

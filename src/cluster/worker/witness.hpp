@@ -1,4 +1,4 @@
-// Keeps a worker's testimony and receipts on its disk.
+// Keeps a worker's testimony, its receipts and its place in the tree on its disk.
 #pragma once
 
 #include <condition_variable>
@@ -10,7 +10,7 @@
 #include "base/file.hpp"
 #include "cluster/protocol/receipts.hpp"
 #include "cluster/protocol/testimony.hpp"
-#include "messages/address.hpp"
+#include "cluster/worker/tree_node.hpp"
 #include "messages/cluster_key.hpp"
 
 namespace millrace::inline worker {
@@ -33,11 +33,15 @@ class Witness {
   // They are written after the acts that are waiting, which may make the room for them.
   void keep(const Receipts& receipts);
 
+  // It only hastens the next start, so nothing is lost with it.
+  const std::optional<TreePlace>& place() const { return place_; }
+  void keep(const std::optional<TreePlace>& place);
+
  private:
   bool is_urgent() const;
   void keep_writing(const std::stop_token& stop);
   void write(const Testimony& testimony) const;
-  void write(const Receipts& receipts) const;
+  void write(const Path& file, const char* name, const Json& contents) const;
 
   Path file_;
   std::uint64_t cluster_;
@@ -46,6 +50,7 @@ class Witness {
   Testimony latest_;
   Testimony stored_;
   Receipts receipts_;
+  std::optional<TreePlace> place_;
   std::vector<std::function<void()>> waiting_;
   std::jthread writer_;
 };

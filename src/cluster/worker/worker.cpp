@@ -81,7 +81,8 @@ class Worker {
         keeper_(options.name, storage_, std::move(listeners.storage), key_),
         witness_(options.data / "testimony.json", key_),
         network_(key_),
-        line_(info_, options.cluster.settings(), {network_, inbox_, witness_, shelf_},
+        line_(info_, options.cluster.settings(),
+              {network_, inbox_, witness_, shelf_, witness_.place()},
               [this](const Orders& orders, bool fresh) { obey(orders, fresh); }),
         port_(std::move(listeners.mesh), key_,
               [this](Descriptor socket, TlsSession tls) {
@@ -140,6 +141,7 @@ class Worker {
 
   void obey(const Orders& orders, bool fresh) {
     if (fresh) has_news_ = true;
+    witness_.keep(line_.place());
     keeper_.hold_floor(orders.floor_bytes);
     ranks_.obey(orders);
     stays_for_saves_ = orders.stays_for_saves;

@@ -11,7 +11,8 @@ Tree::Process& Tree::process_on(Machine& machine) {
   Process& process = processes_[&machine];
   if (process.boot_id != machine.info.boot_id) {
     process.boot_id = machine.info.boot_id;
-    process.node.emplace(machine.info, shelf_);
+    const std::optional<TreePlace> place = process.node ? process.node->place() : std::nullopt;
+    process.node.emplace(machine.info, shelf_, place);
     by_mesh_[machine.info.mesh] = &machine;
   }
   return process;
@@ -20,6 +21,11 @@ Tree::Process& Tree::process_on(Machine& machine) {
 Machine* Tree::relay_of(Machine& machine) {
   const std::optional<Address>& parent = node_of(machine).parent();
   return parent ? by_mesh_.at(*parent) : nullptr;
+}
+
+void Tree::begin_search(Machine& machine) {
+  node_of(machine).begin_search();
+  machine.has_news = machine.inventory_changed = true;
 }
 
 void Tree::close_links_to(double now, const Machine& machine) {
@@ -106,7 +112,8 @@ void Tree::beat(Machine& machine) {
   node.take_doubt();  // the world says when a worker finds another leader
   if (node.take_lost_inventory()) machine.inventory_changed = true;
   if (node.needs_heartbeat()) machine.has_news = true;
-  if (node.parent() ? node.may_beat() : hooks_.may_call_leader(machine))
+  if (node.parent()) machine.searches = !node.is_introduced();
+  if (node.may_beat() && (node.parent() || hooks_.may_call_leader(machine)))
     if (const std::optional<Heartbeat> heartbeat = machines_.heartbeat(machine))
       send_up(machine, node.beat(now_, *heartbeat, true));
   serve_children(machine, node);

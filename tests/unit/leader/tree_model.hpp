@@ -26,7 +26,7 @@ class Tree {
   void from_leader(double arrival, const NodeName& worker, Digest process, Bulletin bulletin);
   // Delivers what is due, and has the machines beat. Without delays, a message passes all levels.
   void exchange(double now);
-  void begin_search(Machine& machine) { node_of(machine).begin_search(); }
+  void begin_search(Machine& machine);
   // Those for which it relays see their links close.
   void close_links_to(double now, const Machine& machine);
 

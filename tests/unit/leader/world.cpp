@@ -113,14 +113,15 @@ void World::elect() {
 void World::exchange_messages() {
   for (auto& [name, machine] : machines.all) {
     Link& link = links_[name];
-    if (link.term != term_ && now >= link.search_until && has_leader()) {
+    // One that has a relay hears of the new leader from there.
+    const bool is_relayed = tree.relay_of(machine) != nullptr;
+    if (link.term != term_ && (is_relayed || now >= link.search_until) && has_leader()) {
       link.term = term_;
       link.is_unanswered = true;
       link.is_unread = false;
-      tree.begin_search(machine);
-      machine.has_news = machine.inventory_changed = true;
+      if (!is_relayed) tree.begin_search(machine);
     }
-    machine.searches = link.is_unanswered;
+    machine.searches = !is_relayed && link.is_unanswered;
     if (!machine.up || link.term != term_ ||
         std::max({machine.frozen_until, machine.mute_until, machine.hung_until}) > now)
       machine.absent_at = now;
@@ -226,7 +227,10 @@ void World::send_bulletins(Seat& seat) {
     if (seat.term == term_) check_bulletin(bulletin);
     Link& link = links_[name];
     if (link.term != seat.term) continue;
-    link.is_unanswered = false;
+    if (bulletin.kind == BulletinKind::summons)
+      seat.processes[name] = process_of(machines.all.at(name).info);
+    else
+      link.is_unanswered = false;
     link.down_at = std::max(link.down_at, now + uniform(-1, 1) * longest_message_seconds);
     tree.from_leader(link.down_at, name, seat.processes[name], std::move(bulletin));
   }

@@ -12,7 +12,7 @@ namespace {
 using testing::HasSubstr;
 
 TEST(Hello, NodesOfOneProtocolWorkTogether) {
-  const HelloAnswer answer = answer_hello(workers_hello());
+  const HelloAnswer answer = answer_hello(workers_hello({.name = "worker"}));
   EXPECT_TRUE(answer.is_welcome);
   EXPECT_FALSE(refusal_in(answer.frame));
 }

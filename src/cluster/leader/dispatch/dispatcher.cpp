@@ -79,14 +79,30 @@ bool Dispatcher::hear(const Summary& summary) {
   return true;
 }
 
+bool Dispatcher::is_introduction(const Report& report, const Summary& summary) const {
+  if (report.is_lease || summary.leader != common_.leader() || contacts_.contains(report.worker))
+    return false;
+  const Worker* const worker = find(cluster_.workers, report.worker);
+  return worker != nullptr && !worker->heard && worker->down_at == kLongAgo;
+}
+
+void Dispatcher::note_introduced(const Report& report, const NodeName& route) {
+  note(report, route);
+  shape_.add_below(report.worker, report.relay, std::ssize(cluster_.workers));
+}
+
+void Dispatcher::summon(const Report& report, const NodeName& route) {
+  feeds_.at(route).deliver(
+      cluster_.now, {.worker = report.worker, .process = report.process, .is_summons = true});
+}
+
 // A report that a relay has held up must not bring a worker back from the dead.
 bool Dispatcher::note_relayed(const Report& report, const NodeName& relay) {
   const Contact* const contact = find(contacts_, report.worker);
   const Worker* const worker = find(cluster_.workers, report.worker);
   if (contact == nullptr || contact->process != report.process || contact->recall ||
       worker == nullptr || !worker->up()) {
-    feeds_.at(relay).deliver(
-        cluster_.now, {.worker = report.worker, .process = report.process, .is_summons = true});
+    summon(report, relay);
     return false;
   }
   if (contact->number >= report.number) return false;
@@ -229,6 +245,20 @@ Bulletins Dispatcher::take_bulletins(const Mark& mark) {
   if (publish() || common_.is_news_after(before))
     for (const auto& [name, feed] : feeds_) to_feed_.insert(name);
   for (const NodeName& name : std::exchange(cluster_.to_order, {})) write_to(name);
+  return feed_all();
+}
+
+// Without relays there is nobody else to hear, and the workers had better go on searching.
+Bulletins Dispatcher::take_acknowledgements(const Mark& mark) {
+  if (std::ssize(cluster_.workers) <= shape_.branches()) return {};
+  common_ = {.term = cluster_.term,
+             .mark = mark,
+             .heartbeat_seconds = heartbeat_seconds(cluster_),
+             .is_listening = true};
+  return feed_all();
+}
+
+Bulletins Dispatcher::feed_all() {
   for (auto& [name, bulletin] : bulletins_) bulletin.common = common_;
   for (const NodeName& name : std::exchange(to_feed_, {}))
     if (Feed* const feed = find(feeds_, name))

@@ -21,13 +21,21 @@ class Dispatcher {
   // Takes note of the sender's session, after any report of its own. False if the reports that it
   // relays are to be ignored.
   bool hear(const Summary& summary);
-  // Whether the report counts. If not, its worker may be summoned.
+  // Whether a relayed report is the first of a worker that this leader expects. It must have been
+  // made in this term, and so is as fresh as one on the worker's own link.
+  bool is_introduction(const Report& report, const Summary& summary) const;
+  // For a worker that has been greeted on such a report.
+  void note_introduced(const Report& report, const NodeName& route);
+  void summon(const Report& report, const NodeName& route);
+  // Whether any other report counts. If not, its worker may be summoned.
   bool note_relayed(const Report& report, const NodeName& relay);
   // Every worker must call again before it is told anything more.
   void forget_all();
 
   // For the workers in Cluster::to_order, and for all whose sheets have changed.
   Bulletins take_bulletins(const Mark& mark);
+  // In their place, while the leader is listening.
+  Bulletins take_acknowledgements(const Mark& mark);
 
  private:
   // What a worker last said that it holds, and what it was last sent. Either may be what it has.
@@ -63,6 +71,7 @@ class Dispatcher {
   const std::optional<Address>& relay_for(const NodeName& name, Contact& contact) const;
   std::pair<Letter, const Page*> letter_for(const Worker& worker, Contact& contact) const;
   void write_to(const NodeName& name);
+  Bulletins feed_all();
 
   Cluster& cluster_;
   TreeShape shape_;
