@@ -20,6 +20,7 @@ namespace {
 
 constexpr double kRepairSeconds = 2;
 constexpr double kSweepSeconds = 0.02;
+constexpr Index kSweepsForALeaf = 8;  // that has had no orders meanwhile
 // One thread makes all of a process's handshakes, and thousands at once would all be too late.
 constexpr double kStartsEachSecond = 250;
 constexpr Index kHostsInASubnet = 250;
@@ -65,7 +66,11 @@ class SimulatedWorker {
         info_(info_of(number, port)),
         line_(info_, cluster, parts, std::bind_front(&SimulatedWorker::obey, this)) {}
 
-  LeaderLine& line() { return line_; }
+  void accept(const std::shared_ptr<Link>& link) {
+    is_relay_ = true;
+    line_.accept(link);
+  }
+  bool is_busy() const { return is_relay_ || has_news_; }
 
   void tend(double now) {
     line_.tend();
@@ -140,6 +145,7 @@ class SimulatedWorker {
   Repairs repairs_;
   Index era_ = 0;
   bool has_news_ = false;
+  std::atomic<bool> is_relay_ = false;
 };
 
 [[noreturn]] void run(const ClusterFolder& folder, const char* shared_file, Range numbers,
@@ -164,14 +170,15 @@ class SimulatedWorker {
                         [&](Descriptor socket, TlsSession tls) {
                           SimulatedWorker& called =
                               workers.at(worker_called(socket) - numbers.begin);
-                          called.line().accept(network.adopt(std::move(socket), std::move(tls)));
+                          called.accept(network.adopt(std::move(socket), std::move(tls)));
                         });
-  for (const double began = monotonic_seconds();;) {
+  const double began = monotonic_seconds();
+  for (Index sweep = 0;; ++sweep) {
     const double now = monotonic_seconds();
     for (Index turn = 0; SimulatedWorker & worker : workers) {
       if (static_cast<double>(turn) > kStartsEachSecond * (now - began)) break;
       if (++turn % 256 == 0) inbox.run(Seconds(0));
-      worker.tend(now);
+      if (worker.is_busy() || (turn + sweep) % kSweepsForALeaf == 0) worker.tend(now);
     }
     for (const double end = monotonic_seconds() + kSweepSeconds; monotonic_seconds() < end;)
       inbox.run(Seconds(end - monotonic_seconds()));

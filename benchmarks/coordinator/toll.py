@@ -17,7 +17,7 @@ from typing import NamedTuple
 SECONDS_FOR_A_PACKET = 150e-6
 SECONDS_FOR_A_BYTE = 10e-9
 TURN = 0.005
-LONGEST_STOP = 0.05  # after which it has a turn, however much it owes
+LONGEST_STOP = 0.02  # after which it has a turn, since a tunnel cannot take all of a core
 
 
 class Traffic(NamedTuple):

@@ -16,7 +16,10 @@ constexpr std::size_t kMostProbes = 256;
 constexpr double kCountingSeconds = 1.25 * kHeartbeatSeconds;
 // A worker that has had no answer repeats its call ever more seldom, but within this time.
 constexpr double kLongestRepeatSeconds = 12;
+constexpr double kLongestSearchGapSeconds = 4;  // of a worker that is left to itself
 constexpr double kEchoSeconds = 3;
+// About a quarter of a small core. A follower with a full one costs the leader its quorum.
+constexpr double kSearchesEachSecond = 500;
 
 Index term_of(const std::shared_ptr<Leadership>& leadership) {
   return leadership ? leadership->term() : 0;
@@ -46,6 +49,7 @@ struct WorkerLinks::Line {
   Index counted_in = -1;
   double counted_at = 0;  // under the mutex
   bool has_testified = false;
+  std::atomic<double> searches_until = 0;  // unless it finds a leader, it calls again by then
 };
 
 WorkerLinks::WorkerLinks(Descriptor listener, const Site& site, const Election& election,
@@ -56,7 +60,7 @@ WorkerLinks::WorkerLinks(Descriptor listener, const Site& site, const Election& 
                   [this, tally = std::make_shared<bool>()](const std::shared_ptr<Link>& link) {
                     if (tally.use_count() > most_worker_links() || !can_spare_a_descriptor())
                       return link->close();
-                    const auto line = std::make_shared<Line>(Line{link, tally});
+                    const auto line = std::make_shared<Line>(link, tally);
                     link->start({[this, line](const Bytes& frame) { on_frame(line, frame); },
                                  [this, line](const std::string& /*why*/) { on_close(line); }});
                   });
@@ -124,7 +128,10 @@ void WorkerLinks::on_frame(const std::shared_ptr<Line>& line, const Bytes& frame
       peers_.hear_worker(search.info.name, ages);
       line->has_testified = !ages.empty();
     }
-    return line->link->send(flatten(CoordinatorReply{.backlog = leaders_backlog_}));
+    const double gap = search_gap_;
+    line->searches_until = monotonic_seconds() + gap + kLongestSearchGapSeconds;
+    return line->link->send(flatten(CoordinatorReply{
+        .backlog = leaders_backlog_, .knows_a_leader = knows_a_leader_, .search_gap = gap}));
   }
 
   RevokedTokens noted;
@@ -171,8 +178,7 @@ void WorkerLinks::on_close(const std::shared_ptr<Line>& line) {
       lines->erase(found);
   if (!leadership || closing_ || line->replaced || lines_.contains(line->worker)) return;
   if (line->term == leadership->term() || (line->term.value_or(0) == 0 && is_watched))
-    probe(std::make_shared<Line>(
-        Line{.term = leadership->term(), .worker = line->worker, .storage = line->storage}));
+    probe(line->worker, line->storage, leadership->term());
 }
 
 // A worker that died together with the last leader has no link to close.
@@ -181,22 +187,18 @@ void WorkerLinks::probe_unheard(const Leadership& leadership) {
   const std::lock_guard lock(mutex_);
   for (const auto& [worker, storage] : unheard)
     if (probes_.size() < kMostProbes && !standby_.contains(worker))
-      probe(std::make_shared<Line>(
-          Line{.term = leadership.term(), .worker = worker, .storage = storage}));
+      probe(worker, storage, leadership.term());
 }
 
-void WorkerLinks::probe(const std::shared_ptr<Line>& line) {
+void WorkerLinks::probe(const NodeName& worker, const Address& storage, Index term) {
   const double deadline = monotonic_seconds() + kProbeSeconds;
-  const auto link = network_.connect(line->storage, Seconds(10 * kProbeSeconds));
-  link->start({[](const Bytes& /*frame*/) {},
-               [this, line, deadline](const std::string&) { on_probe_closed(*line, deadline); }});
+  const auto on_closed = [=, this](const std::string& /*why*/) {
+    if (monotonic_seconds() < deadline)
+      second_opinion_.ask(storage, std::bind_front(&WorkerLinks::on_stopped, this, worker, term));
+  };
+  const auto link = network_.connect(storage, Seconds(10 * kProbeSeconds));
+  link->start({[](const Bytes& /*frame*/) {}, on_closed});
   probes_.push_back({link, deadline});
-}
-
-void WorkerLinks::on_probe_closed(const Line& line, double deadline) {
-  if (monotonic_seconds() >= deadline) return;
-  second_opinion_.ask(line.storage,
-                      std::bind_front(&WorkerLinks::on_stopped, this, line.worker, *line.term));
 }
 
 void WorkerLinks::on_stopped(const NodeName& worker, Index term) {
@@ -241,6 +243,21 @@ Index WorkerLinks::linked() {
   return std::ssize(linked_);
 }
 
+void WorkerLinks::pace_searches() {
+  const double now = monotonic_seconds();
+  const std::lock_guard lock(mutex_);
+  const Index searchers = std::ranges::count_if(
+      standby_, [&](const auto& entry) { return entry.second->searches_until > now; });
+  search_gap_ = static_cast<double>(searchers) / kSearchesEachSecond;
+}
+
+void WorkerLinks::call_searchers(Index term) {
+  const double now = monotonic_seconds();
+  for (const auto& [worker, line] : standby_)
+    if (line->searches_until > now && !lines_.contains(worker))
+      line->link->send(flatten(CoordinatorReply{.leads_in = term}));
+}
+
 // An idle link outlasts a power cut or a partition by minutes. So a coordinator tries its links
 // whenever their number would let it take over.
 void WorkerLinks::sound_links() {
@@ -265,12 +282,15 @@ void WorkerLinks::poll() {
   if (period_.exchange(period) != period) {
     const Index heard = std::lround(weight * static_cast<double>(heard_now_.exchange(0)));
     heard_before_ = leadership && peers_.own().listening ? std::max(heard, waiting()) : heard;
+    pace_searches();
   }
   backlog_.measure();
   if (leadership) leadership->set_backlog(backlog());
   double longest = leadership ? backlog() : 0;
   for (const auto& [name, other] : peers_.answering())
     if (other.leading) longest = std::max(longest, other.backlog);
+  knows_a_leader_ =
+      peers_.count([](const Greeting& other) { return other.leading && !other.loading; }) > 0;
   leaders_backlog_ = longest;
   const Index term = term_of(leadership);
   if (leadership && term == term_ && roll_call_at_ && monotonic_seconds() >= *roll_call_at_) {
@@ -282,6 +302,7 @@ void WorkerLinks::poll() {
     probes_.front().link->close();
   if (std::exchange(term_, term) == term) return;
   roll_call_at_ = monotonic_seconds() + kRollCallSeconds;
+  if (leadership) call_searchers(term);
   for (const auto& [worker, line] : lines_)
     if (line->term != term_of(election_.leadership())) line->link->close();
 }

@@ -35,11 +35,12 @@ class WorkerLinks {
   void on_frame(const std::shared_ptr<Line>& line, const Bytes& frame);
   void on_close(const std::shared_ptr<Line>& line);
   Index waiting();
+  void pace_searches();
   void sound_links();
   void probe_unheard(const Leadership& leadership);
-  // With the mutex held.
-  void probe(const std::shared_ptr<Line>& line);
-  void on_probe_closed(const Line& line, double deadline);
+  // These two with the mutex held.
+  void call_searchers(Index term);
+  void probe(const NodeName& worker, const Address& storage, Index term);
   void on_stopped(const NodeName& worker, Index term);
 
   const Election& election_;
@@ -60,6 +61,8 @@ class WorkerLinks {
   std::atomic<double> heartbeat_seconds_ = kHeartbeatSeconds;  // as it last asked, if it leads
   SecondOpinion second_opinion_;
   std::atomic<double> leaders_backlog_ = 0;
+  std::atomic<bool> knows_a_leader_ = false;
+  std::atomic<double> search_gap_ = 0;
   BacklogGauge backlog_;
   Network network_;
 };

@@ -126,7 +126,10 @@ struct CoordinatorReply {
   std::optional<Bulletin> bulletin;  // only from the leader
   std::string refusal;               // why the worker may not join, and must end
   double backlog = 0;                // as in Common
-  Index leads_in = 0;                // the term, if it was asked who leads, and does
+  Index leads_in = 0;                // the term, if it leads and has been asked or searched
+  // These two answer a search that has reached a follower. If that begins to lead, it says so.
+  bool knows_a_leader = false;
+  double search_gap = 0;  // seconds until it wants to hear the next, so that a crowd leaves it time
 };
 
 MILLRACE_HAS_JSON(BulletinKind);

@@ -47,15 +47,18 @@ double LeaderLine::standby_delay(double least_spread) const {
 }
 
 double LeaderLine::seconds_without_quorum() const {
+  const double now = monotonic_seconds();
   std::vector<double> answers;
-  for (const Coordinator& coordinator : coordinators_) answers.push_back(coordinator.answered_at);
+  for (const Coordinator& coordinator : coordinators_)
+    answers.push_back(std::max(coordinator.answered_at, std::min(coordinator.rests_until, now)));
   std::ranges::sort(answers, std::greater());
-  return monotonic_seconds() - std::max(ordered_at_, answers[answers.size() / 2]);
+  return now - std::max(ordered_at_, answers[answers.size() / 2]);
 }
 
 void LeaderLine::tend() {
   const double now = monotonic_seconds();
-  node_.set_without_quorum(is_searching() && seconds_without_quorum() > 2 * period());
+  node_.set_leaderless(is_searching() &&
+                       std::ranges::none_of(coordinators_, &Coordinator::knows_a_leader));
   node_.tend(now);
   if (node_.take_lost_inventory()) forget_inventories();
   if (node_.take_doubt()) lose_leader();
@@ -144,7 +147,7 @@ void LeaderLine::send_by_relay(double now, Heartbeat heartbeat) {
 void LeaderLine::send_directly(double now, Heartbeat heartbeat) {
   for (Coordinator& coordinator : coordinators_) {
     if (leader_ != nullptr && leader_ != &coordinator) continue;
-    if (now < coordinator.shunned_until) continue;
+    if (now < std::max(coordinator.shunned_until, coordinator.rests_until)) continue;
     const double delay = std::max(2 * backlog_, coordinator.has_said_hello ? 0 : kQueueSeconds);
     if (coordinator.silence(now) > kReconnectAfterSeconds + delay) disconnect(coordinator);
     if (!coordinator.link) connect(coordinator);
@@ -216,6 +219,8 @@ void LeaderLine::disconnect(Coordinator& coordinator) {
   coordinator.link.reset();
   coordinator.standby_at = monotonic_seconds() + standby_delay(kStandbySpreadSeconds);
   coordinator.unanswered_since.reset();
+  coordinator.rests_until = 0;
+  coordinator.knows_a_leader = false;
   coordinator.inventory = {};
   if (leader_ == &coordinator) lose_leader();
 }
@@ -238,16 +243,26 @@ void LeaderLine::require_same_protocol() const {
       fail<BadInput>("{}", *coordinator.mismatch);
 }
 
+void LeaderLine::on_claim(Coordinator& coordinator, Index leads_in) {
+  coordinator.rests_until = 0;
+  if (is_searching()) {
+    searches_ = 0;
+  } else if (leads_in > node_.common().term ||
+             (node_.parent() && node_.seconds_unanswered(monotonic_seconds()) > period())) {
+    leader_ = nullptr;
+    node_.begin_search();
+  }
+}
+
 void LeaderLine::on_reply(Coordinator& coordinator, CoordinatorReply reply) {
   if (!reply.refusal.empty()) fail<BadInput>("{}", reply.refusal);
+  if (reply.leads_in > 0) return on_claim(coordinator, reply.leads_in);
   coordinator.unanswered_since.reset();
   coordinator.answered_at = monotonic_seconds();
   backlog_ = reply.backlog;
   node_.expect_delay(backlog_);
-  if (reply.leads_in > (node_.parent() ? 0 : node_.common().term) && !is_searching()) {
-    leader_ = nullptr;
-    node_.begin_search();
-  }
+  coordinator.rests_until = coordinator.answered_at + reply.search_gap;
+  coordinator.knows_a_leader = reply.knows_a_leader;
   const LeaderId obeyed(witness_.testimony().mark.era, term());
   const Common* const common = reply.bulletin ? &reply.bulletin->common : nullptr;
   // Only a leader keeps an inventory, and only from a worker that is in its era.
@@ -260,6 +275,7 @@ void LeaderLine::on_reply(Coordinator& coordinator, CoordinatorReply reply) {
     lose_leader();
     leader_ = &coordinator;
     leaders_term_ = common->term;
+    for (Coordinator& each : coordinators_) each.knows_a_leader = false;
     is_fresh_ = true;
     spdlog::info("following {} in term {}", coordinator.address.text(), leaders_term_);
   }

@@ -69,6 +69,8 @@ class LeaderLine {
     std::optional<double> unanswered_since;
     double repeat_at = 0;  // while it has not answered
     double answered_at = 0;
+    double rests_until = 0;  // it has asked not to be searched before
+    bool knows_a_leader = false;
     double standby_at = 0;  // when to open a link to it again, if another leads
     SentInventory inventory;
     Index session = 0;  // of the last heartbeat that it was sent
@@ -91,6 +93,7 @@ class LeaderLine {
   void lose_leader();
   void on_hello(Coordinator& coordinator, const std::optional<std::string>& mismatch);
   void require_same_protocol() const;
+  void on_claim(Coordinator& coordinator, Index leads_in);
   void on_reply(Coordinator& coordinator, CoordinatorReply reply);
   void on_bulletin(Bulletin bulletin);
   double period() const { return node_.common().heartbeat_seconds; }

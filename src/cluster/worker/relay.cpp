@@ -3,7 +3,8 @@
 namespace millrace::inline worker {
 namespace {
 
-// These bound the packets that a parent gets. Each level of the tree adds as much delay.
+// These bound the packets that a parent gets. Each level of the tree adds as much delay. The
+// leader of a large cluster has less time to spare, so at the top they grow with the period.
 constexpr double kGatherSeconds = 0.15;
 constexpr double kUrgentGapSeconds = 0.02;
 
@@ -26,11 +27,13 @@ void Relay::on_summary(double now, Summary summary) {
   if (hearing == Feed::Hearing::begun) child.passed.clear();
   if (!child.is_owed_an_answer()) child.quiet_since = now;
   child.waiting = summary.number;
+  const double stretch = is_at_the_top_ ? common_.heartbeat_seconds / kHeartbeatSeconds : 1;
   for (Report& report : summary.reports) {
     Route& route = routes_[report.worker];
     if (report.process != route.process || report.number > route.number)
       route = {summary.sender, report.process, report.number};
-    due_ = std::min(due_, report.is_urgent ? passed_at_ + kUrgentGapSeconds : now + kGatherSeconds);
+    due_ = std::min(due_, report.is_urgent ? passed_at_ + stretch * kUrgentGapSeconds
+                                           : now + stretch * kGatherSeconds);
     reports_.push_back(std::move(report));
   }
 }

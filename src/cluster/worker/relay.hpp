@@ -23,6 +23,7 @@ class Relay {
   // These two are what it tells those who wait.
   void set_backlog(double seconds) { common_.backlog = seconds; }
   void set_relays_above(Index count) { relays_above_ = count; }
+  void set_at_the_top(bool is_at_the_top) { is_at_the_top_ = is_at_the_top; }
 
   // When the reports that are waiting should go up. Infinite if there are none.
   double reports_due() const { return due_; }
@@ -57,6 +58,7 @@ class Relay {
   double passed_at_ = 0;
   Common common_;
   Index relays_above_ = 0;
+  bool is_at_the_top_ = true;
   Bulletins bulletins_;
 };
 

@@ -94,8 +94,10 @@ void TreeNode::try_to_return(double now) {
 
 void TreeNode::tend(double now) {
   if (is_returning_) try_to_return(now);
-  // If both it and its former relay miss the coordinators, those below would hardly do better.
-  relay_.set_relays_above(parent_ ? relays_above_ + 1 : Index{has_doubted_ && is_without_quorum_});
+  // If neither it nor its former relay finds a leader, those below would hardly do better.
+  const bool spares_those_below = is_returning_ || (has_doubted_ && is_leaderless_);
+  relay_.set_relays_above(parent_ ? relays_above_ + 1 : Index{spares_those_below});
+  relay_.set_at_the_top(!parent_);
   if (parent_) {
     const double longest = kSearchAfterPeriods * common_.heartbeat_seconds +
                            kRelayPatienceSeconds / 2 + 2 * common_.backlog;
@@ -197,8 +199,9 @@ std::optional<Orders> TreeNode::on_bulletin(double now, Bulletin bulletin) {
   const LeaderId leader = bulletin.common.leader();
   if (bulletin.kind == BulletinKind::wait) {
     on_wait(now, bulletin);
+  } else if (parent_ && leader < obeyed_) {
+    leave_relay(now);
   } else if (bulletin.kind == BulletinKind::restart && parent_ && leader != common_.leader()) {
-    if (leader < obeyed_) return leave_relay(now), std::nullopt;
     follow(bulletin.common);
     has_lost_inventory_ = true;
     restart(parent_);

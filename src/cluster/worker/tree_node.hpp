@@ -69,8 +69,8 @@ class TreeNode {
   void on_greeting(const Address& relay) { is_greeted_ = is_greeted_ || relay == next_relay_; }
   void on_link_closed(double now, const Address& relay);
   void begin_search();
-  // Whether it searches, and most coordinators are silent.
-  void set_without_quorum(bool is_without) { is_without_quorum_ = is_without; }
+  // Whether it searches, and no coordinator has told it of a leader.
+  void set_leaderless(bool is_leaderless) { is_leaderless_ = is_leaderless; }
   // Word of the leader's backlog, which it passes down. The longest holds until its next orders,
   // since its reports may have waited through that one.
   void expect_delay(double backlog);
@@ -127,7 +127,7 @@ class TreeNode {
   bool has_lost_inventory_ = false;
   bool doubts_leader_ = false;
   bool has_doubted_ = false;  // since its last answer
-  bool is_without_quorum_ = false;
+  bool is_leaderless_ = false;
   std::optional<Address> next_relay_;
   bool is_greeted_ = false;         // by `next_relay_`
   double greeting_due_ = 0;         // valid while there is a `next_relay_`
