@@ -25,7 +25,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from simulated_cluster import COORDINATORS, MOST_IN_A_PROCESS, SimulatedCluster, Usage, wait_for
+from simulated_cluster import (
+    COORDINATORS, MOST_IN_A_PROCESS, SimulatedCluster, Usage, is_of_leaves, wait_for)
 from toll import Traffic
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -35,13 +36,17 @@ SAVES_IN_A_MINUTE = 3  # under churn
 
 
 def groups_of(ranks: int) -> dict[str, range]:
-    """Those that are to be lost have processes of their own. They join first, so are relays."""
+    """Those that are to be lost have processes of their own. They join first, so are relays.
+
+    The other relays have one too, so that thousands of other workers do not hold them up.
+    """
     groups = {"rack": range(20), "crash": range(20, 21), "slow_leader": range(21, 22),
               "silence": range(22, 23), "churn": range(23, 24)}
     total = ranks + max(ranks // 25, 25)
+    groups["relays"] = range(24, 25 + total // 16)
     size = min(MOST_IN_A_PROCESS, total // 4 + 1)
     return groups | {f"from-{first}": range(first, min(first + size, total))
-                     for first in range(24, total, size)}
+                     for first in range(groups["relays"].stop, total, size)}
 
 
 def case_for(ranks: int) -> str:
@@ -69,9 +74,10 @@ class Life:
         cluster.start(*COORDINATORS)
         wait_for(lambda: cluster.ask("/v1/nodes"), 0.1)
         with self.measured("join"):
-            cluster.start(*self.groups)
-            self.wait_for_all()
-        time.sleep(15)  # after which those that found their relays too busy have tried again
+            for kind in (False, True):
+                cluster.start(*(name for name in self.groups if is_of_leaves(name) == kind))
+                self.wait_for_all()
+        time.sleep(10)  # after which those that found their relays too busy have tried again
         with self.measured("start") as figures:
             self.job = cluster.ask("/v1/jobs", {"case": case_for(ranks)})["job"]
             self.wait_for_attempt(1, figures)

@@ -42,6 +42,10 @@ class Usage(NamedTuple):
     handshakes: int
 
 
+def is_of_leaves(group: str) -> bool:
+    return group.startswith("from-")
+
+
 def processor_seconds(pid: int) -> float:
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
@@ -76,7 +80,8 @@ class SimulatedCluster:
                    "--name", name]
             for (name, toll), core in zip(self.tolls.items(), sorted(os.sched_getaffinity(0)))}
         for place, (name, group) in enumerate(groups.items()):
-            self.commands[name] = ["chrt", "--idle", 0, build / "simulated_workers", folder, shared,
+            self.commands[name] = ["nice", "-n", 19 if is_of_leaves(name) else 5,
+                                   build / "simulated_workers", folder, shared,
                                    group.start, len(group), 10000 + 2 * place]
         shared.write_bytes(bytes(mmap.PAGESIZE))
         with open(shared, "r+b") as file:

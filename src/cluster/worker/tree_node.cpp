@@ -7,8 +7,10 @@
 namespace millrace::inline worker {
 namespace {
 
-// Doubled each time that the same relay fails again soon.
-constexpr double kLeastShunSeconds = 10;
+// Doubled each time that the same relay fails again soon. One that was only silent shows by its
+// greeting that it is back. One that is cut off from the leader greets all the same.
+constexpr double kLeastShunSeconds = 1;
+constexpr double kLeastShunAfterDoubtSeconds = 10;
 constexpr double kLongestShunSeconds = 40;
 constexpr double kGreetingSeconds = 0.5;
 constexpr std::size_t kMostUnanswered = 64;
@@ -48,6 +50,7 @@ void TreeNode::shun(double now, const Address& relay) {
   const bool fails_again = shunned_ == relay && now < shunned_until_ + kLongestShunSeconds;
   shunned_seconds_ =
       fails_again ? std::min(2 * shunned_seconds_, kLongestShunSeconds) : kLeastShunSeconds;
+  if (has_doubted_) shunned_seconds_ = std::max(shunned_seconds_, kLeastShunAfterDoubtSeconds);
   shunned_ = relay;
   shunned_until_ = now + shunned_seconds_;
 }
@@ -93,6 +96,9 @@ void TreeNode::try_to_return(double now) {
 }
 
 void TreeNode::tend(double now) {
+  // While it stood still itself, its relay's word may have waited unread.
+  if (now - std::exchange(tended_at_, now) > kRelayPatienceSeconds && silent_since_)
+    silent_since_ = now;
   if (is_returning_) try_to_return(now);
   // If neither it nor its former relay finds a leader, those below would hardly do better.
   const bool spares_those_below = is_returning_ || (has_doubted_ && is_leaderless_);
@@ -104,7 +110,8 @@ void TreeNode::tend(double now) {
     if (!unanswered_.empty() && now - std::max(unanswered_.front().at, spared_until_) > longest)
       doubts_leader_ = has_doubted_ = true;
     // In a large cluster, the leader could not take all who leave relays that are merely busy.
-    const double patience = std::max(kRelayPatienceSeconds, common_.heartbeat_seconds / 2);
+    const double patience =
+        std::max(kRelayPatienceSeconds, common_.heartbeat_seconds / 2) + common_.backlog;
     if (doubts_leader_ || now - silent_since_.value_or(now) > patience) return leave_relay(now);
   }
   if (bulletins_ == 0 || common_.is_listening) return;

@@ -109,6 +109,7 @@ class TreeNode {
   double recall_at_ = 0;  // when to call that relay again
   double rights_until_ = 0;
   Index summaries_ = 0;
+  double tended_at_ = 0;
 
   // Of the present session.
   std::optional<Address> parent_;

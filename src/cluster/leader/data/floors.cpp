@@ -62,11 +62,14 @@ void add_next_save(const Cluster& cluster, const Job& job, CopiesByWorker& floor
   };
   const Index own = room_of(1);
   for (const Worker* member : run.members) floors[member].shards += own;
+  // Names are interned, and a worker's is in twenty placements.
+  std::unordered_map<const NodeName*, Index> fragments(2 * job.placements.size());
   for (const Placement& placement : job.placements) {
     const Index fragment = room_of(std::max<Index>(placement.data_fragments, 1));
-    for (const NodeName& holder : placement.holders)
-      floors[find(cluster.workers, holder)].fragments += fragment;
+    for (const NodeName& holder : placement.holders) fragments[&holder] += fragment;
   }
+  for (const auto& [holder, bytes] : fragments)
+    floors[find(cluster.workers, *holder)].fragments += bytes;
   if (const PlannedTakeover* const plan = plan_in(job.next))
     for (const auto& [rank, successor] : plan->successors)
       floors[find(cluster.workers, successor.name)].shards += own;
