@@ -119,11 +119,14 @@ void Tree::beat(Machine& machine) {
   serve_children(machine, node);
 }
 
-void Tree::exchange(double now) {
+void Tree::exchange(double now, bool has_leader) {
   now_ = now;
   deliver();
   for (auto& [name, machine] : machines_.all)
-    if (machine.up && machine.frozen_until <= now) beat(machine);
+    if (machine.up && machine.frozen_until <= now) {
+      node_of(machine).set_leaderless(!has_leader);
+      beat(machine);
+    }
   deliver();
 }
 

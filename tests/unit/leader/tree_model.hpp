@@ -25,7 +25,7 @@ class Tree {
 
   void from_leader(double arrival, const NodeName& worker, Digest process, Bulletin bulletin);
   // Delivers what is due, and has the machines beat. Without delays, a message passes all levels.
-  void exchange(double now);
+  void exchange(double now, bool has_leader);
   void begin_search(Machine& machine);
   // Those for which it relays see their links close.
   void close_links_to(double now, const Machine& machine);

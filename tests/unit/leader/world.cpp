@@ -94,6 +94,10 @@ void World::replace_leader(double gap, double zombie_seconds) {
     link.search_until = elect_at_ + (pick(3) == 0 ? uniform(0, zombie_seconds) : uniform(0, 2));
 }
 
+void World::end_searches() {
+  for (auto& [name, link] : links_) link.search_until = 0;
+}
+
 void World::go_back_to_term(Index term) {
   seats_.clear();
   term_ = term;
@@ -126,7 +130,7 @@ void World::exchange_messages() {
         std::max({machine.frozen_until, machine.mute_until, machine.hung_until}) > now)
       machine.absent_at = now;
   }
-  tree.exchange(now);
+  tree.exchange(now, has_leader());
 }
 
 void World::call_leader(const Machine& machine, Summary summary) {

@@ -50,6 +50,7 @@ class World {
   // giving orders to workers that have not found the new, but its batches never commit.
   void replace_leader(double gap, double zombie_seconds = 0);
   // For restored records, whose leaders count their terms from that one again.
+  void end_searches();  // as soon as there is a leader
   void go_back_to_term(Index term);
   void freeze_leader(double seconds);
 

@@ -63,5 +63,42 @@ TEST_F(OverrunLeader, ThoseBelowWaitAsLongAsTheBacklogThatTheirRelayHasHeardOfEx
   EXPECT_TRUE(node.take_doubt());
 }
 
+// Each remembers the other as its relay, from different times.
+TEST(TreeNode, WorkersThatReturnToARingDoNotWaitForEver) {
+  SheetShelf shelf;
+  const std::array<Heartbeat, 2> beats{Heartbeat{.info = {.name = "a", .mesh = {"a", 1}}},
+                                       Heartbeat{.info = {.name = "b", .mesh = {"b", 1}}}};
+  std::array nodes{TreeNode(beats[0].info, shelf, TreePlace{beats[1].info.mesh, 4}),
+                   TreeNode(beats[1].info, shelf, TreePlace{beats[0].info.mesh, 4})};
+  for (const std::size_t i : {0, 1}) {
+    nodes[i].tend(0);
+    nodes[i].on_greeting(beats[1 - i].info.mesh);
+    nodes[i].tend(0);
+    nodes[1 - i].relay().on_summary(0, nodes[i].beat(0, beats[i], true));
+  }
+  Index quarters = 0;
+  for (; nodes[0].parent() && nodes[1].parent() && quarters < 400; ++quarters)
+    for (const double now = static_cast<double>(quarters) / 4; const std::size_t i : {0, 1}) {
+      nodes[i].tend(now);
+      for (auto& [name, bulletin] : nodes[i].relay().take_bulletins(now))
+        nodes[1 - i].on_bulletin(now, std::move(bulletin));
+    }
+  EXPECT_GT(quarters, 4 * 6);
+  EXPECT_LT(quarters, 4 * 15);
+}
+
+TEST(TreeNode, AWorkerWhoseRelayHasNotReturnedCallsTheCoordinators) {
+  SheetShelf shelf;
+  TreeNode node({.name = "a"}, shelf, TreePlace{{"b", 1}, 4});
+  node.tend(0);
+  node.on_link_closed(0, {"b", 1});
+  node.tend(5);
+  EXPECT_TRUE(node.next_relay());
+  EXPECT_FALSE(node.may_beat());
+  node.tend(10);
+  EXPECT_TRUE(node.may_beat());
+  EXPECT_FALSE(node.parent());
+}
+
 }  // namespace
 }  // namespace millrace

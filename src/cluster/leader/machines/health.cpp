@@ -30,6 +30,7 @@ constexpr double kUnfitSeconds = 60;
 constexpr double kPresumedStorageSeconds = 5;
 constexpr std::size_t kMostStoppingForEachThatStays = 3;
 constexpr std::size_t kNodesForFullProtection = 4;
+constexpr std::size_t kAnswersKept = 4;
 
 void add_demerits(const Cluster& cluster, Worker& worker, double demerits) {
   worker.demerits = demerits_of(cluster, worker) + demerits;
@@ -90,6 +91,20 @@ std::vector<StorageNode> choose_storage(const Cluster& cluster, const StorageBas
   if (nodes.empty() || (nodes.size() < kNodesForFullProtection && basis.disks_are_changing))
     nodes = with(full);
   return nodes;
+}
+
+// A shard in the largest rack has the fewest holders to choose from.
+Protection find_best_protection(std::span<const StorageNode> nodes, Index cluster_size) {
+  std::map<std::string_view, Index> sizes;
+  for (const StorageNode& node : nodes) ++sizes[node.rack];
+  sizes[""] = 1;
+  const auto owner = std::ranges::max_element(
+      nodes, {}, [&](const StorageNode& node) { return sizes[node.rack]; });
+  if (owner == nodes.end()) return {};
+  Protection best = protection_of(place_shards({&owner->name, 1}, nodes, {}, cluster_size), nodes);
+  if (best.racks > 1 && sizes[owner->rack] > 1)
+    best.racks = racks_for_any_owner(nodes, cluster_size);
+  return best;
 }
 
 }  // namespace
@@ -318,18 +333,21 @@ Index size_of(const Cluster& cluster) {
                                [](const auto& entry) { return !entry.second.record.drained; });
 }
 
-// A shard in the largest rack has the fewest holders to choose from.
+// One decision asks this many times of the same few lists, and thousands of nodes take long.
 Protection best_protection(std::span<const StorageNode> nodes, Index cluster_size) {
-  std::map<std::string_view, Index> sizes;
-  for (const StorageNode& node : nodes) ++sizes[node.rack];
-  sizes[""] = 1;
-  const auto owner = std::ranges::max_element(
-      nodes, {}, [&](const StorageNode& node) { return sizes[node.rack]; });
-  if (owner == nodes.end()) return {};
-  Protection best = protection_of(place_shards({&owner->name, 1}, nodes, {}, cluster_size), nodes);
-  if (best.racks > 1 && sizes[owner->rack] > 1)
-    best.racks = racks_for_any_owner(nodes, cluster_size);
-  return best;
+  struct Answer {
+    std::vector<StorageNode> nodes;
+    Index cluster_size;
+    Protection best;
+  };
+  thread_local std::deque<Answer> latest;
+  for (const Answer& answer : latest)
+    if (answer.cluster_size == cluster_size && std::ranges::equal(answer.nodes, nodes))
+      return answer.best;
+  if (latest.size() == kAnswersKept) latest.pop_back();
+  latest.push_front(
+      {{nodes.begin(), nodes.end()}, cluster_size, find_best_protection(nodes, cluster_size)});
+  return latest.front().best;
 }
 
 void add_addresses(const Cluster& cluster, const Placement& placement, Directory& directory) {
