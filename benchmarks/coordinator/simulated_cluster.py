@@ -80,7 +80,7 @@ class SimulatedCluster:
                    "--name", name]
             for (name, toll), core in zip(self.tolls.items(), sorted(os.sched_getaffinity(0)))}
         for place, (name, group) in enumerate(groups.items()):
-            self.commands[name] = ["nice", "-n", 19 if is_of_leaves(name) else 5,
+            self.commands[name] = ["nice", "-n", 10 if is_of_leaves(name) else 3,
                                    build / "simulated_workers", folder, shared,
                                    group.start, len(group), 10000 + 2 * place]
         shared.write_bytes(bytes(mmap.PAGESIZE))

@@ -13,8 +13,11 @@ constexpr Seconds kConnectTimeout{8};
 // Thousands of calls may be ahead of its own. If all gave up and called again, a coordinator would
 // only ever reach calls that had been given up.
 constexpr double kQueueSeconds = 60;
-// Thousands must not call a coordinator at once. This is for each second of the period.
-constexpr double kStandbySpreadSeconds = 30;
+// Thousands must not call a coordinator at once, nor while it is busy with a start. These are for
+// each second by which the period is long.
+constexpr double kStandbyDelaySeconds = 15;
+constexpr double kStandbySpreadSeconds = 50;
+constexpr double kLeastReturnSpreadSeconds = 30;  // of the calls to one that has closed its links
 // Unanswered for this long, a worker at the top of the tree asks the others whether they lead.
 constexpr double kSuspicionSeconds = 1;
 constexpr double kAskingGapSeconds = 0.25;
@@ -42,8 +45,9 @@ LeaderLine::LeaderLine(const WorkerInfo& info, const ClusterSettings& cluster, c
 }
 
 double LeaderLine::standby_delay(double least_spread) const {
-  const double spread = least_spread + kStandbySpreadSeconds * (period() - kHeartbeatSeconds);
-  return spread * std::ldexp(static_cast<double>(checksum(random_bytes(8))), -64);
+  const double excess = node_.place() ? period() - kHeartbeatSeconds : 0;
+  const double share = std::ldexp(static_cast<double>(checksum(random_bytes(8))), -64);
+  return kStandbyDelaySeconds * excess + share * (least_spread + kStandbySpreadSeconds * excess);
 }
 
 double LeaderLine::seconds_without_quorum() const {
@@ -82,9 +86,11 @@ void LeaderLine::ask_who_leads(double now) {
       now < asked_at_ + (is_at_the_top ? kAskingGapSeconds : patience))
     return;
   asked_at_ = now;
-  for (Coordinator& other : coordinators_)
-    if (other.link && other.has_said_hello && (&other != leader_ || node_.parent()))
-      other.link->send(who_leads_frame());
+  for (Coordinator& other : coordinators_) {
+    if (&other == leader_ && !node_.parent()) continue;
+    if (!other.link && is_at_the_top && now >= other.shunned_until) connect(other);
+    if (other.link && other.has_said_hello) other.link->send(who_leads_frame());
+  }
 }
 
 void LeaderLine::forget_inventories() {
@@ -217,7 +223,7 @@ void LeaderLine::connect(Coordinator& coordinator) {
 void LeaderLine::disconnect(Coordinator& coordinator) {
   coordinator.link->close();
   coordinator.link.reset();
-  coordinator.standby_at = monotonic_seconds() + standby_delay(kStandbySpreadSeconds);
+  coordinator.standby_at = monotonic_seconds() + standby_delay(kLeastReturnSpreadSeconds);
   coordinator.unanswered_since.reset();
   coordinator.rests_until = 0;
   coordinator.knows_a_leader = false;
