@@ -108,3 +108,42 @@ def test_faults_of_relays_change_no_bit_and_condemn_nobody_else(
     assert len(read_rows(faulted)) == steps and read_rows(faulted) == read_rows(undisturbed)
     with h5py.File(faulted / "final.h5") as one, h5py.File(undisturbed / "final.h5") as other:
         assert all(np.array_equal(one[name], other[name]) for name in "uvwp")
+
+
+def test_the_tree_outlasts_its_leader_and_a_power_cut(start_cluster, case):
+    cluster = start_cluster(workers=11, coordinators=3)
+    cluster.down()
+    settings = cluster.folder / "cluster.json"
+    settings.write_text(json.dumps(json.loads(settings.read_text()) | {"branches": 2}))
+    cluster.up()
+    job = cluster.submit(case(time={"steps": 10**9}, checkpoint={"every_steps": 20},
+                              resources={"workers": 2}))
+
+    def save_anew():
+        step = cluster.wait_for(job, "running")["step"]
+        return cluster.wait_for(job, lambda now: now["saved_step"] > step)
+
+    def count_direct_calls():
+        return sum(log.read_text().count("following ")
+                   for log in (cluster.folder / "logs").glob("worker-*.log"))
+
+    save_anew()
+    wait_until(lambda: len(list(cluster.folder.rglob("relay.json"))) >= 8)
+    calls = count_direct_calls()
+    cluster.kill(cluster.nodes(leader=True)[0])
+    assert save_anew()["attempt"] == 1
+    wait_until(lambda: all(node["state"] in ("idle", "busy")
+                           for node in cluster.nodes(role="worker")))
+    assert count_direct_calls() - calls < 11
+
+    victim = cluster.nodes(state="idle")[-1]
+    cluster.kill(victim)
+    # The leader watches a link that has had no heartbeat.
+    wait_until(lambda: cluster.nodes(name=victim["name"], state="down"))
+    assert "its process ended" in cluster.nodes(name=victim["name"])[0]["note"]
+
+    for node in cluster.nodes():
+        if node["state"] != "down":
+            cluster.kill(node)
+    cluster.up()
+    save_anew()

@@ -251,10 +251,12 @@ void LeaderLine::require_same_protocol() const {
 
 void LeaderLine::on_claim(Coordinator& coordinator, Index leads_in) {
   coordinator.rests_until = 0;
+  // One that has a relay may have searched a moment ago, but has not asked.
+  const bool has_waited =
+      node_.seconds_unanswered(monotonic_seconds()) >= kPeriodsToTrustARelay * period();
   if (is_searching()) {
     searches_ = 0;
-  } else if (leads_in > node_.common().term ||
-             (node_.parent() && node_.seconds_unanswered(monotonic_seconds()) > period())) {
+  } else if (node_.parent() ? has_waited : leads_in > node_.common().term) {
     leader_ = nullptr;
     node_.begin_search();
   }
