@@ -84,10 +84,11 @@ void TreeNode::expect_delay(double backlog) {
 }
 
 void TreeNode::try_to_return(double now) {
-  const double patience =
-      kGreetingSeconds + kReturnPeriods * (common_.heartbeat_seconds - kHeartbeatSeconds);
+  const bool is_first_try = !returning_since_;
   returning_since_ = returning_since_.value_or(now);
-  is_returning_ = !is_greeted_ && now < *returning_since_ + patience;
+  const double patience = kReturnPeriods * (common_.heartbeat_seconds - kHeartbeatSeconds) +
+                          (next_relay_ ? kGreetingSeconds : 0);
+  is_returning_ = !is_greeted_ && (is_first_try || now < *returning_since_ + patience);
   if (is_greeted_) restart(next_relay_);
   if (!is_returning_) return approach(std::nullopt);
   if (next_relay_ || now < recall_at_) return;

@@ -89,6 +89,18 @@ TEST(Domains, ProtectionNeverClaimsMoreThanIsTrue) {
   }
 }
 
+TEST(Domains, AMachinesFormerNameDoesNotHalveTheMachinesThatAreSurvived) {
+  Placed run(9, [](Index number, WorkerInfo& info) {
+    info.storage.host = info.surroundings.kernel = fmt::format("m{}", std::min<Index>(number, 7));
+    info.rack = fmt::format("r{}", std::min<Index>(number, 7) % 2);
+  });
+  run.world.crash(run.world.machine(8));
+  run.world.run_for(90);
+  const Json shown = run.world.status(run.job)["protection"];
+  EXPECT_EQ(shown["machines"], 3);
+  EXPECT_TRUE(run.survives_any(3, kernel_of));
+}
+
 // They have one boot id, or two, and the same numbers for their network namespaces.
 TEST(Domains, MachinesThatWereResumedFromOneImageAreToldApart) {
   for (const Index workers_on_each : {1, 3})

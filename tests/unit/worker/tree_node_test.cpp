@@ -50,6 +50,7 @@ TEST_F(OverrunLeader, NewsWaitsForTheRelayButNotForLong) {
 
 TEST_F(OverrunLeader, ThoseBelowWaitAsLongAsTheBacklogThatTheirRelayHasHeardOfExplains) {
   TreeNode above({.name = "above"}, shelf);
+  above.relay().follow({.term = 1});
   move();
   above.relay().on_summary(6, node.beat(6, heartbeat, true));
   double now = 6;

@@ -29,9 +29,10 @@ class Groups {
   }
 
   // The group and its size.
-  std::pair<Index, Index> largest() {
+  std::pair<Index, Index> largest(bool counts_those_down = true) {
     std::vector<Index> sizes(above_.size());
-    for (Index worker = 0; worker < std::ssize(workers_); ++worker) ++sizes[of(worker)];
+    for (Index worker = 0; worker < std::ssize(workers_); ++worker)
+      if (counts_those_down || !workers_[worker]->record.down) ++sizes[of(worker)];
     const auto most = std::ranges::max_element(sizes);
     return {most - sizes.begin(), *most};
   }
@@ -70,8 +71,9 @@ Groups find_machines(std::span<Worker* const> workers, Domains& domains) {
     const std::string_view kernel = worker.info().surroundings.kernel;
     return copied.contains(kernel) ? std::string_view() : kernel;
   });
-  domains.most_on_a_machine = machines.largest().second;
-  domains.share_a_machine = domains.most_on_a_machine == std::ssize(workers);
+  // No protection counts on a worker that is down, such as a machine's former name.
+  domains.most_on_a_machine = std::max<Index>(machines.largest(false).second, 1);
+  domains.share_a_machine = machines.largest().second == std::ssize(workers);
   if (!domains.share_a_machine) return machines;
   return containers.largest().second < std::ssize(workers) ? containers : Groups(workers);
 }
