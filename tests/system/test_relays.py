@@ -110,7 +110,7 @@ def test_faults_of_relays_change_no_bit_and_condemn_nobody_else(
         assert all(np.array_equal(one[name], other[name]) for name in "uvwp")
 
 
-def test_the_tree_outlasts_its_leader_and_a_power_cut(start_cluster, case):
+def test_the_tree_outlasts_its_leader(start_cluster, case):
     cluster = start_cluster(workers=11, coordinators=3)
     cluster.down()
     settings = cluster.folder / "cluster.json"
@@ -128,7 +128,7 @@ def test_the_tree_outlasts_its_leader_and_a_power_cut(start_cluster, case):
                    for log in (cluster.folder / "logs").glob("worker-*.log"))
 
     save_anew()
-    wait_until(lambda: len(list(cluster.folder.rglob("relay.json"))) >= 8)
+    wait_until(lambda: len(relays_of(cluster)) >= 4)
     calls = count_direct_calls()
     cluster.kill(cluster.nodes(leader=True)[0])
     assert save_anew()["attempt"] == 1
@@ -141,9 +141,3 @@ def test_the_tree_outlasts_its_leader_and_a_power_cut(start_cluster, case):
     # The leader watches a link that has had no heartbeat.
     wait_until(lambda: cluster.nodes(name=victim["name"], state="down"))
     assert "its process ended" in cluster.nodes(name=victim["name"])[0]["note"]
-
-    for node in cluster.nodes():
-        if node["state"] != "down":
-            cluster.kill(node)
-    cluster.up()
-    save_anew()

@@ -18,6 +18,8 @@ constexpr std::size_t kMostUnanswered = 64;
 constexpr double kReturnPeriods = 3;
 // Workers that return to the relays of different times may form a ring, which counts up to this.
 constexpr Index kMostRelaysAbove = 8;
+// From one level's doubt to the next's. Waits come twice as often as the shortest period.
+constexpr double kSparedPeriods = 0.75;
 
 }  // namespace
 
@@ -26,7 +28,7 @@ TreeNode::TreeNode(const WorkerInfo& info, SheetShelf& shelf, std::optional<Tree
       process_(process_of(info)),
       own_(info.mesh, shelf),
       place_(std::move(place)),
-      is_returning_(place_.has_value()) {
+      is_returning_(place_ && place_->is_worth_returning_to()) {
   if (place_) common_.heartbeat_seconds = place_->heartbeat_seconds;
 }
 
@@ -108,7 +110,7 @@ void TreeNode::tend(double now) {
   if (parent_) {
     const double longest = kSearchAfterPeriods * common_.heartbeat_seconds +
                            kRelayPatienceSeconds / 2 + 2 * common_.backlog;
-    if (!unanswered_.empty() && now - std::max(unanswered_.front().at, spared_until_) > longest)
+    if (!unanswered_.empty() && now - unanswered_.front().at > longest && now > spared_until_)
       doubts_leader_ = has_doubted_ = true;
     // In a large cluster, the leader could not take all who leave relays that are merely busy.
     const double patience =
@@ -198,7 +200,8 @@ void TreeNode::on_wait(double now, const Bulletin& bulletin) {
   if (silent_since_) silent_since_ = now;
   expect_delay(bulletin.common.backlog);
   relays_above_ = bulletin.relays_above;
-  if (relays_above_ > 0 && relays_above_ < kMostRelaysAbove) spared_until_ = now;
+  if (relays_above_ > 0 && relays_above_ < kMostRelaysAbove)
+    spared_until_ = now + kSparedPeriods * common_.heartbeat_seconds;
 }
 
 std::optional<Orders> TreeNode::on_bulletin(double now, Bulletin bulletin) {

@@ -9,7 +9,7 @@ namespace {
 
 // Four levels.
 struct LastingTree : testing::Test {
-  LastingTree() {
+  explicit LastingTree(Index workers = 30, Index branches = 2) : world(workers, 1, 0, branches) {
     world.run_until([&] { return world.seen[job].saved_step > 0; }, 30);
     before = relays();
   }
@@ -41,7 +41,7 @@ struct LastingTree : testing::Test {
     world.end_searches();
   }
 
-  World world{30, 1};
+  World world;
   JobId job = world.submit(small_case(4, 1'000'000));
   std::vector<Machine*> before;
 };
@@ -63,8 +63,12 @@ TEST_F(LastingTree, OnlyTheTopTwoLevelsSearchHoweverLongThereIsNoLeader) {
   expect_all_heard();
 }
 
+struct LargeLastingTree : LastingTree {
+  LargeLastingTree() : LastingTree(600, 8) {}
+};
+
 // Such a leader gives no orders until most workers have testified.
-TEST_F(LastingTree, WorkersReturnToTheirRelaysAfterAPowerCut) {
+TEST_F(LargeLastingTree, WorkersReturnToTheirRelaysAfterAPowerCut) {
   world.records = Records::maybe_old;
   replace_leader(0.5);
   for (auto& [name, machine] : world.machines.all) world.machines.start(machine);
@@ -92,9 +96,9 @@ TEST_F(LastingTree, AReportFromBeforeTheTermIntroducesNobody) {
   EXPECT_TRUE(world.leader().unheard().contains(gone.info.name));
 }
 
-TEST_F(LastingTree, AWorkerThatRestartsAloneIsHeardAgain) {
-  world.crash(world.machine(20));
-  world.machines.start(world.machine(20));
+TEST_F(LargeLastingTree, AWorkerThatRestartsAloneIsHeardAgain) {
+  world.crash(world.machine(200));
+  world.machines.start(world.machine(200));
   world.run_for(2);
   expect_all_heard();
 }

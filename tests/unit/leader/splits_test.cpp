@@ -190,8 +190,7 @@ TEST_F(Splits, AreAwaitedThoughALostHistoryHasArchivedTheSameSteps) {
   ASSERT_FALSE(copy_.kept.empty());
   join_all();
   restore();
-  world_.run_for(100);
-  for (const DatasetId& id : copy_.kept) EXPECT_TRUE(world_.store.kept.contains(id)) << id.text();
+  expect_all_back();
 }
 
 TEST_F(Splits, AreNotAwaitedForWhatWasArchivedSince) {

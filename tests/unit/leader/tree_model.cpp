@@ -128,6 +128,13 @@ void Tree::exchange(double now, bool has_leader) {
       beat(machine);
     }
   deliver();
+  // Word of a leader is answered at once.
+  for (auto& [name, machine] : machines_.all)
+    if (TreeNode& node = node_of(machine); machine.up && machine.frozen_until <= now &&
+                                           node.parent() && !node.is_introduced() &&
+                                           node.needs_heartbeat())
+      beat(machine);
+  deliver();
 }
 
 }  // namespace millrace::model

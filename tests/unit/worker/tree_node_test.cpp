@@ -3,7 +3,11 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
+
 #include "cluster/protocol/flat.hpp"
+#include "cluster/worker/witness.hpp"
+#include "worker/stand_ins.hpp"
 
 namespace millrace {
 namespace {
@@ -99,6 +103,23 @@ TEST(TreeNode, AWorkerWhoseRelayHasNotReturnedCallsTheCoordinators) {
   node.tend(10);
   EXPECT_TRUE(node.may_beat());
   EXPECT_FALSE(node.parent());
+}
+
+TEST(TreeNode, ThePlaceInALargeClusterOutlastsTheProcess) {
+  const TemporaryFolder folder;
+  const auto after_a_restart = [&](const TreePlace& place) {
+    {
+      Witness witness(folder.path() / "testimony.json", kKey);
+      witness.keep(std::optional(place));
+      std::promise<void> written;
+      witness.when_durable([&] { written.set_value(); });
+      written.get_future().wait();
+    }
+    return Witness(folder.path() / "testimony.json", kKey).place();
+  };
+  const TreePlace large{{"relay", 1}, 4};
+  EXPECT_EQ(after_a_restart(large), large);
+  EXPECT_FALSE(after_a_restart({{"relay", 1}, 1}));
 }
 
 }  // namespace
