@@ -23,12 +23,13 @@ constexpr double kSparedPeriods = 0.75;
 
 }  // namespace
 
+// The coordinators of a cluster with the shortest period can take all its calls, and answer sooner.
 TreeNode::TreeNode(const WorkerInfo& info, SheetShelf& shelf, std::optional<TreePlace> place)
     : name_(info.name),
       process_(process_of(info)),
       own_(info.mesh, shelf),
       place_(std::move(place)),
-      is_returning_(place_ && place_->is_worth_returning_to()) {
+      is_returning_(place_ && place_->heartbeat_seconds > kHeartbeatSeconds) {
   if (place_) common_.heartbeat_seconds = place_->heartbeat_seconds;
 }
 

@@ -17,9 +17,6 @@ inline constexpr double kSearchAfterPeriods = 1.5;
 struct TreePlace {
   Address relay;
   double heartbeat_seconds = kHeartbeatSeconds;
-
-  // The coordinators of a smaller cluster can take all its calls, and answer sooner.
-  bool is_worth_returning_to() const { return heartbeat_seconds > kHeartbeatSeconds; }
   bool operator==(const TreePlace&) const = default;
 };
 

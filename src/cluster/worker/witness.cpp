@@ -106,7 +106,7 @@ void Witness::keep(const Receipts& receipts) {
 void Witness::keep(const std::optional<TreePlace>& place) {
   const auto roughly = [](std::optional<TreePlace> exact) {
     if (exact) exact->heartbeat_seconds = std::floor(2 * exact->heartbeat_seconds) / 2;
-    return exact && exact->is_worth_returning_to() ? exact : std::nullopt;
+    return exact && exact->heartbeat_seconds > kHeartbeatSeconds ? exact : std::nullopt;
   };
   if (std::exchange(place_, roughly(place)) == roughly(place)) return;
   Json stored;
