@@ -81,7 +81,8 @@ def test_without_a_quorum_nothing_is_shown_and_clients_are_told_so(running, case
     def both_name_the_quorum():
         """A leader whose term ends first needs a greeting's time to learn why."""
         answers = api.get(f"/v1/jobs/{job}"), api.post("/v1/jobs", submission)
-        assert [status for status, _ in answers] == [503, 503]
+        for status, body in answers:
+            assert status == 503 and any(text in body["error"] for text in ("quorum", "choosing"))
         return all("quorum" in body["error"] for _, body in answers)
 
     wait_until(both_name_the_quorum, 5)

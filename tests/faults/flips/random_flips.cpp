@@ -27,7 +27,7 @@ struct Campaign {
 // After the second, third and fourth, a job goes back to its save.
 constexpr std::string_view kHarmless = "harmless", kCaught = "caught", kBlownUp = "blown_up",
                            kCrashed = "crashed", kHung = "hung", kWrong = "wrong";
-constexpr std::string_view kLate = "late";          // caught before the save, but after a wrong row
+constexpr std::string_view kLate = "late";          // wrong arithmetic, caught after a wrong row
 constexpr std::string_view kMisnamed = "misnamed";  // caught, but only by another solver
 
 // One run of the case.
@@ -216,7 +216,7 @@ void run(const Campaign& campaign) {
     const Index bytes = spoilt ? 0 : trial->flip(random, seed);
     std::string_view outcome = trial->run_until(20 + 10 * duration).value_or(kHung);
     if (outcome != kHarmless) trial->listen(Seconds(kSecondsOfGrace));
-    if (!trial->agrees_with(sound)) outcome = trial->names_the_struck() ? kLate : kWrong;
+    if (!trial->agrees_with(sound)) outcome = spoilt && trial->names_the_struck() ? kLate : kWrong;
     if (outcome == kCaught && spoilt && !trial->names_the_struck()) outcome = kMisnamed;
     ++counts[outcome];
     const bool is_miss = outcome == kWrong || outcome == kLate || outcome == kHung;
