@@ -16,3 +16,11 @@
 At a load of 100, `test_sigterm_gives_a_pack_of_every_step_by_parts` saw every part packed twice. Part 1 had printed that it was packed, and 4 ms later the script
 marked it as failed, with no message and no crash in the kernel's log. The script then packed again, so nothing was lost. The cause is not known: bash's `wait` may have lost
 the status. The script now prints the status of a part that fails in silence.
+
+## A part of a pack on notice ended with status 143
+
+`test_sigterm_gives_a_pack_of_every_step_by_parts[all, and no step can start]` failed once at 82695fff, in a whole run of CI. Nine seconds after the only SIGTERM, the script said
+"part 1 of pack ended with status 143". It packed again, so nothing was lost, but the test asks for one round. `tools/slurm.sh` had not changed. The cause is not found.
+
+I suspect that bash's `wait` in `until_a_part_fails` gave the remembered status of an earlier child with the same id: `await_notice`'s `sleep` does die of that SIGTERM, and the machine has only 32,768 ids.
+The other guess is a signal that was still pending. To tell them apart, run the test with a small `pid_max`.
