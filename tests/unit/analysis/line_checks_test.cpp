@@ -2,6 +2,8 @@
 #include <sys/mman.h>
 
 #include <csignal>
+#include <future>
+#include <latch>
 
 #include "analysis/observed_run.hpp"
 #include "analysis/sampling/line_shifter.hpp"
@@ -81,12 +83,18 @@ TEST(LineSpectra, AFlipInALineThatWaitsForItsTransformIsFound) {
 enum class Struck { nothing, copied_line, message_out, message_back, shifted_line, cell_after };
 
 // Rank 0 sends to rank 1 and then to itself, twice. Its own message waits meanwhile.
+// The ranks share a pool, so a strike hits rank 1's messages too. That rank stands still from then
+// on, and it is what rank 0 finds that is thrown.
 template <class Real>
 void shift_lines(Struck struck) {
   const Case settings = small_channel("");
   const Layout layout = Layout::even(settings.grid, 2, 1, PressureMethod::surface, Scheme::rk3);
-  run_in_process(layout, 1, [&](Team& team) {
-    const auto is = [&](Struck what) { return struck == what && team.rank() == Rank(0); };
+  std::latch stocked(2), at_struck_send(2);
+  std::promise<void> outcome;
+  const std::shared_future<void> ended = outcome.get_future();
+  const auto shift = [&](Team& team) {
+    const bool is_first = team.rank() == Rank(0);
+    const auto is = [&](Struck what) { return struck == what && is_first; };
     LineShifter shifter(settings, team, 1000);
     shifter.set_time(0.3);
     const BasicView<Real> lines = shifter.room_for<Real>(4 * kBundleOf<Real>);
@@ -94,10 +102,16 @@ void shift_lines(Struck struck) {
     for (Index k = 0; k < lines.box.z.end; ++k)
       std::iota(lines.line(0, k), lines.line(0, k) + x.size(), static_cast<Real>(k));
     const BitSum<Real> written = bit_sum(lines, {0, 1});
-    const auto buffers = next_buffers(team.mesh);
-    const int struck_send = is(Struck::message_out) ? 1 : is(Struck::message_back) ? 3 : 0;
+    const auto buffers =
+        is_first ? next_buffers(team.mesh) : std::vector<std::span<std::uint8_t>>();
+    stocked.arrive_and_wait();
+    const int struck_send = struck == Struck::message_out    ? 1
+                            : struck == Struck::message_back ? 3
+                                                             : 0;
     team.mesh.trace([&, sends = 0](const MeshEvent& event) mutable {
       if (event.kind != MeshEvent::Kind::sent || ++sends != struck_send) return;
+      at_struck_send.arrive_and_wait();
+      if (!is_first) ended.wait_for(std::chrono::seconds(20));
       for (const std::span<std::uint8_t> buffer : buffers)
         if (std::ssize(buffer) < 2 * event.bytes) buffer[64] ^= 1;
     });
@@ -107,7 +121,22 @@ void shift_lines(Struck struck) {
     if (is(Struck::shifted_line)) flipped.emplace(lines(0, 5, x.begin));
     if (is(Struck::cell_after)) flipped.emplace(lines(0, 5, x.end));
     shifter.verify<Real>();
-  });
+  };
+  try {
+    run_in_process(layout, 1, [&](Team& team) {
+      if (team.rank() != Rank(0)) return shift(team);
+      try {
+        shift(team);
+        outcome.set_value();
+      } catch (...) {
+        outcome.set_exception(std::current_exception());
+        throw;
+      }
+    });
+  } catch (const std::exception&) {
+    ended.get();
+    throw;
+  }
 }
 
 TEST(LineShifter, AFlipInItsLinesOrInAMessageThatWaitsIsFound) {
